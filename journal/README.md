@@ -20,6 +20,7 @@ Why a part has its design, and which alternatives were rejected.
 - [Bounded work on a shard](decisions/bounded-work.md)
 - [Build time and the debug tier](decisions/build-time.md)
 - [Cache space and journal layout](decisions/cache-and-journal.md)
+- [Congestion is not failure](decisions/congestion.md)
 - [Rotating credentials without a pause](decisions/credential-rotation.md)
 - [Only a current configuration gives a final answer](decisions/current-configuration.md)
 - [Damaged or torn journal records](decisions/damaged-journal-records.md)
@@ -46,7 +47,6 @@ Why a part has its design, and which alternatives were rejected.
 - [The mode `journaled` and the journal pool](decisions/journal-pool.md)
 - [The journal of format level 4 is a stream of short stripes](decisions/journal-stream.md)
 - [The lab's CPUs and the link proxy's limit](decisions/lab-cpu-placement.md)
-- [Format level 4 on a disk](decisions/level-4-on-a-disk.md)
 - [The Linux guest and the host settings](decisions/linux-guest.md)
 - [The live cache](decisions/live-cache.md)
 - [A log that cannot stall a service](decisions/log-relay.md)

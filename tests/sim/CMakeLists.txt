@@ -27,7 +27,7 @@ set(store_suites
     EightHostCluster *Quarantine Seeds/SafetyRule Seeds/SwappedCache Seeds/CacheScrub
     Seeds/RecentCacheCopy CacheAfterAReplay AbandonedHistory OldEnclosureCopy BoundedWork
     Protocols/SwappedMedia OldMedia VolumeLimits ThrottledVolume Writes/JournalCopy FullPartnerCache
-    NoisyNeighbor JournalOverload *WriteStarvation SlowSyncs)
+    NoisyNeighbor JournalOverload *WriteStarvation SlowSyncs SlowNetwork)
 list(JOIN store_suites ".*:" store_filter)
 string(APPEND store_filter ".*:JournaledMode.PowerLoss*:JournaledMode.IsUsed*"
        "-*/1?:*/2?:*/3?"  # Ten seeds of each.

@@ -66,6 +66,18 @@ def test_every_mixed_workload_is_valid_and_scales():
             assert f"  {expected}\n" in text
 
 
+@pytest.mark.duration(seconds=15)
+def test_three_times_the_capacity_of_both_ports_causes_no_takeover(tmp_path):
+    directory = shutil.copytree(SOURCE_DIRECTORY / "scenarios", tmp_path / "scenarios")
+    path = directory / "congested-network.toml"
+    path.write_text("load.streams = 64\n" + path.read_text())
+    flags = ["--directory", tmp_path, "--no-pause-limits", "--json"]
+
+    result = run_program(DYAD, "lab", "run", path, *flags)
+
+    assert json.loads(result.stdout)["takeover_count"] == 0
+
+
 def test_activation_of_a_format_level_and_a_rollback_keep_every_promise(tmp_path):
     path = shutil.copytree(SOURCE_DIRECTORY / "scenarios", tmp_path / "scenarios") / "rollback.toml"
     text = path.read_text()

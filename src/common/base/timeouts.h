@@ -19,6 +19,10 @@ constexpr Duration default_hang_timeout = 10 * controller_report_interval;
 
 constexpr Duration default_failure_timeout = 125ms;
 
+// The most that a congested network adds to each limit on silence. It leaves a takeover half of
+// the 2 s pause limit.
+constexpr Duration max_congestion_allowance = 625ms;
+
 // Everything that follows from the setting `failure_timeout`. Initialize only the first member.
 struct FailureTimeouts {
   // The longest silence of all of the partner's channels together.
@@ -38,6 +42,9 @@ struct FailureTimeouts {
   Duration tolerated_thread_delay = 3 * tolerated_link_delay / 2;
   // It replaces both tolerances while a common cause of delays is likely.
   Duration tolerated_congested_delay = 8 * tolerated_link_delay;
+  // The partner's enclosure link is slow while its heartbeats are further apart than this.
+  Duration tolerated_heartbeat_interval =
+      2 * std::max(failure_timeout, default_failure_timeout) / 5;
   // Stalls that add up to this are a failure.
   Duration stall_limit = channel_timeout + tick_interval;
 

@@ -135,6 +135,9 @@ size_t Channel::on_receive(Bytes input) {
     return input.size();
   }
   const size_t offered_bytes = input.size();
+  if (state_ == State::open && offered_bytes > unconsumed_bytes_) {
+    handler_.on_input(offered_bytes - unconsumed_bytes_);
+  }
   const LifetimeObserver observer(lifetime_);
   if (state_ == State::handshaking) {
     receive_handshake(input);
@@ -143,6 +146,9 @@ size_t Channel::on_receive(Bytes input) {
     return offered_bytes;
   }
   while (observer.is_alive() && state_ == State::open && !is_paused_ && receive_message(input)) {
+  }
+  if (observer.is_alive()) {
+    unconsumed_bytes_ = input.size();
   }
   return offered_bytes - input.size();
 }

@@ -46,6 +46,8 @@ class ChannelHandler {
   virtual ~ChannelHandler() = default;
   // The peer has proved that it holds the secret, and the ends share a version.
   virtual void on_open() {}
+  // Bytes have arrived, perhaps only a part of a message. This one must not destroy the channel.
+  virtual void on_input(size_t /*byte_count*/) {}
   // `body` is valid only during the call, and is not aligned. An error closes the channel.
   virtual Status on_message(uint16_t type, Bytes body) = 0;
   // The last event. Messages sent afterwards are dropped.
@@ -119,6 +121,7 @@ class Channel final : private StreamHandler {
   bool is_paused_ = false;
   uint16_t version_ = 0;
   uint32_t max_body_bytes_ = 0;
+  size_t unconsumed_bytes_ = 0;            // The stream offers them again.
   std::optional<uint32_t> checksum_seed_;  // Empty if the protocol has no checksums.
   Lifetime lifetime_;
   LinkIdentity peer_;

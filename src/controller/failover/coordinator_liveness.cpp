@@ -74,6 +74,8 @@ void Coordinator::tick() {
     config_updates_.refuse_queued_updates(
         make_error(StatusCode::kUnavailable, "the controller has not finished booting"));
   } else {
+    shards_->set_congestion(detector_.is_mirror_link_congested(),
+                            detector_.get_background_window_bytes());
     check_partner();
     check_isolation();
   }
@@ -106,14 +108,15 @@ HealthSample Coordinator::sample_health() {
   const auto needs_partner = [&peer = session->get_peer()](const auto& entry) {
     return entry.second.is_held_by(peer.boot_id) && !entry.second.is_mirrored_in(peer.session_id);
   };
-  return {.has_session = true,
-          .has_control_message = session->take_activity(),
-          .control_delay = session->measure_delay(has_delay),
-          .data_path = data_path_sample_,
-          .is_machine_congested = is_machine_congested,
-          .can_replace_partner =
-              has_delay && std::ranges::none_of(store_.get_state().volumes, needs_partner),
-          .can_recover_partner_volumes = can_recover};
+  return {
+      .has_session = true,
+      .has_control_message = session->take_activity(),
+      .control_delay = session->measure_delay(has_delay || detector_.is_mirror_link_congested()),
+      .data_path = data_path_sample_,
+      .is_machine_congested = is_machine_congested,
+      .can_replace_partner =
+          has_delay && std::ranges::none_of(store_.get_state().volumes, needs_partner),
+      .can_recover_partner_volumes = can_recover};
 }
 
 bool Coordinator::can_recover_partner_volumes() const {
@@ -329,6 +332,10 @@ wire::ControllerReport Coordinator::make_report() const {
   report.set_io_thread_delay_us(
       static_cast<uint32_t>(std::clamp<Duration>(data_path_sample_.thread_delay, 1us, 1h) / 1us));
   report.set_lacks_drive_connection(data_path_sample_.lacks_drive_connection);
+  const NetworkReport network = detector_.get_network_report();
+  report.set_enclosure_delay_us(static_cast<uint32_t>(network.enclosure_delay / 1us));
+  report.set_is_enclosure_link_busy(network.is_enclosure_link_busy);
+  report.set_are_links_busy(network.are_links_busy);
   if (partnership_) {
     report.set_is_delaying_rejoin(partnership_->is_delaying_rejoin());
     report.set_failed_part(partnership_->get_failed_part());

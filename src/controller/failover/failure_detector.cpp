@@ -15,9 +15,10 @@ constexpr int slowness_ratio = 4;
 // While a common cause of delays is likely, time counts this many times slower.
 constexpr int congestion_discount = 4;
 constexpr Duration congestion_hold_duration = 100ms;
-// A link that carries a byte in this time (50 MB/s) is busy, not stalled.
-constexpr Duration busy_link_byte_time = 20ns;
-constexpr Duration max_transfer_time = 200ms;
+// The mirror link's windows apply until its queue has been short for this long.
+constexpr Duration link_congestion_hold_duration = 2s;
+// A queue that has a delay now can soon have this many times that delay.
+constexpr int delay_growth_ratio = 3;
 
 Status make_verdict(std::string_view description, Duration duration) {
   return make_error(StatusCode::kDeadlineExceeded, "{} for {:.0f} ms", description,
@@ -31,6 +32,7 @@ Status FailureDetector::tick(const HealthSample& sample) {
   const Duration elapsed = timeouts_.tick_interval;
   enclosure_silence_ += elapsed;
   track_thread_delays(sample);
+  track_network(sample);
   track_starvation(sample);
   if (sample.has_session) {
     track_silence(sample);
@@ -63,6 +65,42 @@ void FailureDetector::track_thread_delays(const HealthSample& sample) {
       sample.is_machine_congested
           ? congestion_hold_duration
           : std::max(remaining_congestion_ - timeouts_.tick_interval, Duration());
+}
+
+void FailureDetector::track_network(const HealthSample& sample) {
+  const Duration elapsed = timeouts_.tick_interval;
+  const DataPathSample& data_path = sample.data_path;
+  const uint64_t mirror_bytes = data_path.sent_bytes + data_path.received_bytes;
+  mirror_load_.record_transfer(mirror_bytes, elapsed);
+  enclosure_load_.record_transfer(data_path.drive_bytes, elapsed);
+  total_load_.record_transfer(mirror_bytes + data_path.drive_bytes + data_path.host_bytes, elapsed);
+
+  const Duration control_delay = sample.has_control_message ? sample.control_delay : Duration();
+  const Duration sustained_delay =
+      std::min(std::exchange(session_.control_delay, control_delay), control_delay);
+  network_delay_ = std::max(
+      network_delay_ * 127 / 128,
+      mirror_load_.is_busy() ? std::min(sustained_delay, max_congestion_allowance) : Duration());
+  enclosure_delay_ = std::max(enclosure_delay_ * 7 / 8, last_round_trip_);
+}
+
+// A busy port delays the partner's heartbeats and its mirror link alike.
+bool FailureDetector::is_partner_congested() const {
+  const bool is_control_slow = session_.control_delay >= timeouts_.tolerated_link_delay;
+  return mailbox_.network.is_enclosure_link_busy ||
+         ((mailbox_.network.are_links_busy || mirror_load_.is_busy()) && is_control_slow);
+}
+
+// Returns what the network's recent delays add to each limit on silence.
+Duration FailureDetector::get_allowance() const {
+  return std::clamp(delay_growth_ratio * (network_delay_ - timeouts_.tolerated_link_delay),
+                    Duration(), max_congestion_allowance);
+}
+
+NetworkReport FailureDetector::get_network_report() const {
+  return {.enclosure_delay = sustained_round_trip_,
+          .is_enclosure_link_busy = enclosure_load_.is_busy(),
+          .are_links_busy = total_load_.is_busy()};
 }
 
 // Without the partner's own figure, its overload cannot be told from a slow link.
@@ -107,16 +145,15 @@ void FailureDetector::track_silence(const HealthSample& sample) {
 void FailureDetector::track_stalls(const HealthSample& sample) {
   const Duration elapsed = timeouts_.tick_interval;
   const DataPathSample& data_path = sample.data_path;
-  const auto byte_count = static_cast<int64_t>(data_path.sent_bytes + data_path.received_bytes);
-  session_.transfer_time =
-      std::min(max_transfer_time, std::max(session_.transfer_time - elapsed, Duration()) +
-                                      byte_count * busy_link_byte_time);
-  const Duration link_delay = session_.transfer_time >= elapsed
-                                  ? std::min(data_path.link_delay, sample.control_delay)
-                                  : data_path.link_delay;
-  update_stall_sum(session_.link_stall_sum,
-                   is_excessive(link_delay, timeouts_.tolerated_link_delay,
-                                own_thread_delay_ + partner_thread_delay_));
+  const Duration other_delay =
+      own_thread_delay_ + partner_thread_delay_ +
+      std::max(enclosure_delay_,
+               mailbox_.network.are_links_busy ? mailbox_.network.enclosure_delay : Duration());
+  update_stall_sum(
+      session_.link_stall_sum,
+      !mirror_load_.is_busy() &&
+          is_excessive(data_path.link_delay, timeouts_.tolerated_link_delay, other_delay));
+  track_mirror_queue(sample.control_delay, other_delay);
   session_.link_failure_duration +=
       session_.link_stall_sum >= timeouts_.stall_limit ? elapsed : Duration();
   update_stall_sum(session_.thread_stall_sum,
@@ -132,19 +169,41 @@ void FailureDetector::track_stalls(const HealthSample& sample) {
   }
 }
 
+// A smaller window tests the cause of a delay: it either ends it, or leaves the link slow and idle.
+// Where other traffic or an overloaded machine is the cause, it would only starve the mirror link.
+void FailureDetector::track_mirror_queue(Duration control_delay, Duration other_delay) {
+  const Duration min_queue_delay = timeouts_.tolerated_link_delay / 4;
+  const bool has_queue = control_delay >= min_queue_delay;
+  const bool is_own_queue = control_delay >= slowness_ratio * other_delay;
+  Duration& remaining = session_.remaining_congestion;
+  if (remaining_congestion_ > Duration() ||
+      (has_queue && !is_own_queue && other_delay >= min_queue_delay)) {
+    remaining = {};
+  } else if (has_queue && is_own_queue && mirror_load_.is_busy()) {
+    remaining = link_congestion_hold_duration;
+  } else {
+    remaining = std::max(remaining - timeouts_.tick_interval, Duration());
+  }
+}
+
 Status FailureDetector::judge_session() const {
-  // The other channels are sampled up to two ticks later than the control channel.
+  // The other channels are sampled up to two ticks later than the control channel. While the
+  // enclosure is silent too, the mailbox does not count: the delay may be in a shared queue.
   const Duration other_silence =
-      std::min(session_.link_silence, std::max(mailbox_silence_, enclosure_silence_)) +
-      2 * timeouts_.tick_interval;
-  if (std::min(session_.control_silence, other_silence) >= timeouts_.failure_timeout ||
-      session_.control_silence >= timeouts_.channel_timeout) {
+      std::min(session_.link_silence, mailbox_silence_) + 2 * timeouts_.tick_interval;
+  // While bytes arrive on the links and through the mailbox, only one connection is at fault.
+  const Duration control_timeout =
+      is_mailbox_current() && session_.link_silence <= 2 * timeouts_.tick_interval
+          ? timeouts_.shard_timeout
+          : timeouts_.channel_timeout;
+  if (std::min(session_.control_silence, other_silence) >= get_silence_limit() ||
+      session_.control_silence >= control_timeout + get_allowance()) {
     return make_verdict("no heartbeat", session_.control_silence);
   }
   if (has_mailbox_failed()) {
     return make_error(StatusCode::kDeadlineExceeded, "the partner's heartbeat mailbox has stalled");
   }
-  if (session_.answer_wait > timeouts_.shard_timeout) {
+  if (session_.answer_wait > timeouts_.shard_timeout + get_allowance()) {
     return make_verdict("a shard of the partner has not answered", session_.answer_wait);
   }
   // Without the enclosure, a slow mirror is the only way to commit.
@@ -162,11 +221,25 @@ Status FailureDetector::judge_session() const {
   return {};
 }
 
-void FailureDetector::record_heartbeat_reply(const MailboxSample& mailbox, Duration elapsed) {
-  const Duration timeout = timeouts_.failure_timeout;
+void FailureDetector::record_heartbeat_reply(const MailboxSample& mailbox, Duration elapsed,
+                                             Duration round_trip) {
   const MailboxSample previous = std::exchange(mailbox_, mailbox);
+  round_trip = std::min(round_trip, max_congestion_allowance);
+  sustained_round_trip_ = std::min(std::exchange(last_round_trip_, round_trip), round_trip);
+  enclosure_delay_ = std::max(enclosure_delay_, round_trip);
+  network_delay_ = std::max(
+      {network_delay_, sustained_round_trip_,
+       is_partner_congested() ? std::min(mailbox.network.enclosure_delay, max_congestion_allowance)
+                              : Duration()});
+  background_window_.record_heartbeat(
+      round_trip,
+      total_load_.has_traffic() && sustained_round_trip_ >= slowness_ratio * own_thread_delay_,
+      total_load_.get_bytes_per_second());
   enclosure_silence_ = {};
-  mailbox_silence_ += elapsed;
+  // One late reply is a stall, and does not count. A slow link's replies count for their whole
+  // time.
+  mailbox_silence_ +=
+      sustained_round_trip_ >= timeouts_.tick_interval ? sustained_round_trip_ : elapsed;
   const bool is_same_boot = mailbox.boot_id == previous.boot_id;
   starvation_sum_ = is_same_boot ? starvation_sum_ : Duration();
   has_partner_more_history_ = (has_partner_more_history_ && is_same_boot) ||
@@ -175,15 +248,29 @@ void FailureDetector::record_heartbeat_reply(const MailboxSample& mailbox, Durat
       (is_same_boot && mailbox.heartbeat_count == previous.heartbeat_count)) {
     return;
   }
-  // One stall or reboot does not make the partner slow.
-  const Duration interval =
-      std::min(std::exchange(mailbox_silence_, {}), is_same_boot ? timeout / 2 : Duration());
+  const Duration interval = std::exchange(mailbox_silence_, {});
   // While the controllers' ticks coincide, jitter shows no heartbeat and then two.
-  const int heartbeat_count = mailbox.heartbeat_count > previous.heartbeat_count + 1 ? 2 : 1;
-  constexpr Duration tolerated_interval = max_heartbeat_interval * 11 / 10;
+  track_mailbox_lateness(is_same_boot ? interval : Duration(),
+                         mailbox.heartbeat_count > previous.heartbeat_count + 1 ? 2 : 1);
+}
+
+void FailureDetector::track_mailbox_lateness(Duration interval, int heartbeat_count) {
+  const Duration timeout = timeouts_.failure_timeout;
+  // A slow controller delays every step of a request, so it gets half the tolerance of a slow link.
+  const bool is_controller_slow =
+      partner_thread_delay_ >=
+      std::max({timeouts_.tolerated_link_delay / 2, slowness_ratio * own_thread_delay_,
+                mailbox_.network.enclosure_delay / 2});
+  const Duration tolerated_interval =
+      std::max(timeouts_.tolerated_heartbeat_interval / (is_controller_slow ? 2 : 1),
+               timeouts_.tick_interval + slowness_ratio * enclosure_delay_) *
+      11 / 10;
+  // One stall does not make the partner slow. Congestion neither makes it slow nor clears it.
+  const bool is_excused = !is_controller_slow && is_partner_congested();
+  const Duration lateness = std::min(interval - heartbeat_count * tolerated_interval,
+                                     is_excused ? Duration() : timeout * 2 / 7);
   mailbox_lateness_ =
-      std::clamp(mailbox_lateness_ + interval - heartbeat_count * tolerated_interval, Duration(),
-                 timeout * 5 / 4);
+      std::clamp(mailbox_lateness_ + std::max(lateness, -timeout / 8), Duration(), timeout * 5 / 4);
   // Without hysteresis, the verdict could end between closing the session and the takeover.
   is_mailbox_slow_ = mailbox_lateness_ >= (is_mailbox_slow_ ? timeout * 3 / 4 : timeout);
 }
@@ -231,11 +318,11 @@ bool FailureDetector::is_mailbox_current() const {
 }
 
 bool FailureDetector::has_mailbox_failed() const {
-  return mailbox_silence_ >= timeouts_.channel_timeout || is_mailbox_slow_;
+  return mailbox_silence_ >= timeouts_.channel_timeout + get_allowance() || is_mailbox_slow_;
 }
 
 bool FailureDetector::has_partner_stalled() const {
-  return mailbox_silence_ >= timeouts_.failure_timeout || is_mailbox_slow_;
+  return mailbox_silence_ >= get_silence_limit() || is_mailbox_slow_;
 }
 
 BootId FailureDetector::get_live_partner_boot_id() const {

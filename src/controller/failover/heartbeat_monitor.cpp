@@ -48,7 +48,8 @@ HeartbeatMonitor::HeartbeatMonitor(Reactor& reactor, const EnclosureAccess& acce
                                    FailureDetector& detector, Callback<Heartbeat()> make_heartbeat,
                                    Callback<void()> on_change,
                                    Callback<void(const HeartbeatReply&)> on_reply)
-    : client_(reactor, access),
+    : reactor_(reactor),
+      client_(reactor, access),
       detector_(detector),
       make_heartbeat_(std::move(make_heartbeat)),
       on_change_(std::move(on_change)),
@@ -70,6 +71,7 @@ void HeartbeatMonitor::probe_mailbox(uint32_t repeat_count) {
 void HeartbeatMonitor::exchange_heartbeat() {
   if (!std::exchange(is_exchanging_, true)) {
     pending_probe_count_ -= pending_probe_count_ > 0 ? 1 : 0;
+    send_time_ = reactor_.get_time();
     client_.exchange_heartbeat(
         make_heartbeat_(), [this](const StatusOr<HeartbeatReply>& reply) { receive_reply(reply); });
   }
@@ -92,7 +94,8 @@ void HeartbeatMonitor::receive_reply(const StatusOr<HeartbeatReply>& reply) {
   }
   generation_ = reply->generation;
   detector_.record_heartbeat_reply(read_mailbox(reply->partner),
-                                   std::exchange(uncounted_silence_, {}));
+                                   std::exchange(uncounted_silence_, {}),
+                                   reactor_.get_time() - send_time_);
   on_reply_(*reply);
 
   if (pending_probe_count_ > 0) {
@@ -113,7 +116,10 @@ MailboxSample HeartbeatMonitor::read_mailbox(const Mailbox& mailbox) {
       .heartbeat_count = mailbox.heartbeat_count,
       .is_disconnected = mailbox.disconnected,
       .lacks_drive_connection = partner_report_.lacks_drive_connection(),
-      .reports_slow_mirror_link = partner_report_.failed_part() == wire::SLOW_MIRROR_LINK};
+      .reports_slow_mirror_link = partner_report_.failed_part() == wire::SLOW_MIRROR_LINK,
+      .network = {.enclosure_delay = 1us * partner_report_.enclosure_delay_us(),
+                  .is_enclosure_link_busy = partner_report_.is_enclosure_link_busy(),
+                  .are_links_busy = partner_report_.are_links_busy()}};
   if (const uint32_t delay_us = partner_report_.io_thread_delay_us(); delay_us != 0) {
     sample.thread_delay = std::chrono::microseconds(delay_us);
   }

@@ -36,6 +36,7 @@ class HeartbeatMonitor {
   void receive_reply(const StatusOr<HeartbeatReply>& reply);
   MailboxSample read_mailbox(const Mailbox& mailbox);
 
+  Reactor& reactor_;
   HeartbeatClient client_;
   FailureDetector& detector_;
   Callback<Heartbeat()> make_heartbeat_;
@@ -46,6 +47,7 @@ class HeartbeatMonitor {
   bool is_exchanging_ = false;
   bool has_failed_ = false;
   bool has_reconnected_ = false;
+  TimePoint send_time_;
   Duration uncounted_silence_{};
   uint64_t generation_ = 0;
   wire::ControllerReport partner_report_;

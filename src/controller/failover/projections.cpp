@@ -52,6 +52,7 @@ VolumePolicy make_policy(const FormatPlan& formats, const wire::ArrayConfig& con
           .limits = {.operations_per_second = volume.max_operations_per_second(),
                      .bytes_per_second = volume.max_bytes_per_second()},
           .resync_window_record_count = resync_windows.at(config.resync_priority()),
+          .may_resync_window_grow = config.resync_priority() != wire::RESYNC_PRIORITY_LOW,
           .reservations = get_host_reservations(volume),
           .revocations = revocations};
 }

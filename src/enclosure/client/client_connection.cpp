@@ -21,6 +21,12 @@ constexpr int max_silent_interval_count = 4;
 struct ClientConnection::Attempt final : ChannelHandler {
   explicit Attempt(ClientConnection& connection) : owner(connection) {}
 
+  void on_input(size_t /*byte_count*/) override {
+    if (owner.attempt_.get() == this) {
+      owner.silent_interval_count_ = 0;
+    }
+  }
+
   Status on_message(uint16_t type, Bytes body) override {
     return owner.attempt_.get() == this ? owner.handle_message(type, body) : Status();
   }

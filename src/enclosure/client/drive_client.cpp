@@ -1,5 +1,7 @@
 #include "enclosure/client/drive_client.h"
 
+#include <deque>
+
 #include "common/base/check.h"
 #include "enclosure/client/client_connection.h"
 #include "enclosure/client/enclosure_witness.h"
@@ -10,6 +12,10 @@ using enclosure::ConnectionKind;
 using enclosure::Opcode;
 
 namespace {
+
+// A command that is larger than the window delays the next one by this much for each window.
+constexpr Duration window_duration = 25ms;
+constexpr Duration max_pacing_delay = 400ms;
 
 Opcode get_write_opcode(Durability durability) {
   return durability == Durability::force_unit_access ? Opcode::write_fua : Opcode::write;
@@ -25,6 +31,7 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
       : on_connected_(std::move(on_connected)),
         on_disconnected_(std::move(on_disconnected)),
         send_call_(reactor.create_deferred_call([this] { send_staged_write(); })),
+        pacing_timer_(reactor.create_timer([this] { send_held_commands(); })),
         connection_(reactor, access, channel_index, enclosure::max_drive_message_bytes, *this) {}
 
   size_t get_free_command_count() const {
@@ -51,13 +58,21 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
                                     .marker = marker};
     send_staged_write();
     if (!header.is_write() || !data.empty()) {
-      connection_.send_drive_command(view_struct(header), data);
+      send_or_hold_command(header, data);
       return {};
     }
     staged_write_ = header;
     staged_data_.resize(std::max<size_t>(staged_data_.size(), range.length_bytes));
     send_call_->schedule();
     return std::span(staged_data_).first(range.length_bytes);
+  }
+
+  void set_window_bytes(uint64_t byte_count) {
+    window_bytes_ = byte_count;
+    if (window_bytes_ >= enclosure::max_drive_message_bytes) {
+      pacing_timer_->cancel();
+    }
+    send_held_commands();
   }
 
   bool supports_find_data() const {
@@ -71,6 +86,11 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
     uint64_t result_bytes = 0;
     VolumeId volume_id = 0;
     uint64_t marker = 0;
+    uint64_t sent_bytes = 0;  // With its result. 0 until it is sent.
+  };
+  struct HeldCommand {
+    enclosure::CommandHeader header;
+    std::vector<std::byte> data;
   };
 
   static uint64_t get_result_bytes(const enclosure::CommandHeader& header) {
@@ -82,9 +102,35 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
 
   void send_staged_write() {
     if (const auto header = std::exchange(staged_write_, std::nullopt)) {
-      connection_.send_drive_command(view_struct(*header),
-                                     std::span(staged_data_).first(header->length_bytes));
+      send_or_hold_command(*header, std::span(staged_data_).first(header->length_bytes));
     }
+  }
+
+  bool has_room() const { return sent_bytes_ < window_bytes_ && !pacing_timer_->is_pending(); }
+
+  void send_or_hold_command(const enclosure::CommandHeader& header, Bytes data) {
+    if (held_commands_.empty() && has_room()) {
+      send_command(header, data);
+    } else {
+      held_commands_.push_back({header, {data.begin(), data.end()}});
+    }
+  }
+
+  void send_held_commands() {
+    for (; !held_commands_.empty() && has_room(); held_commands_.pop_front()) {
+      send_command(held_commands_.front().header, held_commands_.front().data);
+    }
+  }
+
+  void send_command(const enclosure::CommandHeader& header, Bytes data) {
+    PendingCommand& command = commands_[header.command_id];
+    command.sent_bytes = sizeof(header) + data.size() + command.result_bytes;
+    sent_bytes_ += command.sent_bytes;
+    if (command.sent_bytes > window_bytes_) {
+      const auto window_count = static_cast<int64_t>(command.sent_bytes / window_bytes_);
+      pacing_timer_->start(std::min(window_count * window_duration, max_pacing_delay));
+    }
+    connection_.send_drive_command(view_struct(header), data);
   }
 
   void on_ready() override {
@@ -109,6 +155,7 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
 
   void on_failure(const Status& /*cause*/) override {
     staged_write_.reset();
+    held_commands_.clear();
     if (!std::exchange(connected_, false)) {
       return;
     }
@@ -123,7 +170,7 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
     }
   }
 
-  bool is_awaiting_reply() const override { return get_pending_count() > 0; }
+  bool is_awaiting_reply() const override { return sent_bytes_ > 0; }
 
   size_t get_pending_count() const { return commands_.size() - free_ids_.size(); }
 
@@ -143,13 +190,15 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
       return false;
     }
     const PendingCommand& command = commands_[header.command_id];
-    return command.handler != nullptr &&
+    return command.sent_bytes > 0 &&
            data_bytes == (header.status == DriveStatus::ok ? command.result_bytes : 0);
   }
 
   void complete_command(size_t id, DriveStatus status, Bytes data) {
     const PendingCommand command = std::exchange(commands_[id], {});
     free_ids_.push_back(static_cast<uint16_t>(id));
+    sent_bytes_ -= command.sent_bytes;
+    send_held_commands();
     if (command.marker != 0 && status == DriveStatus::ok && connection_.get_witness() != nullptr) {
       connection_.get_witness()->record_marker(command.volume_id, command.marker);
     }
@@ -161,11 +210,15 @@ class DriveClient::CommandQueue final : private enclosure::ClientConnectionHandl
   bool connected_ = false;
   std::vector<PendingCommand> commands_;  // Grows to the highest queue depth used.
   std::vector<uint16_t> free_ids_;
+  uint64_t window_bytes_ = UINT64_MAX;
+  uint64_t sent_bytes_ = 0;
+  std::deque<HeldCommand> held_commands_;  // Pending ones beyond the window, oldest first.
   // The frame's checksum covers a write's data, so the latest write is sent only after its caller
   // has filled the buffer: before the next command, or at the end of the reactor's iteration.
   std::optional<enclosure::CommandHeader> staged_write_;
   std::vector<std::byte> staged_data_;
   std::unique_ptr<DeferredCall> send_call_;
+  std::unique_ptr<Timer> pacing_timer_;
   enclosure::ClientConnection connection_;
 };
 
@@ -182,6 +235,8 @@ DriveClient::DriveClient(Reactor& reactor, const EnclosureAccess& access, uint32
 DriveClient::~DriveClient() = default;
 
 size_t DriveClient::get_free_command_count() const { return queue_->get_free_command_count(); }
+
+void DriveClient::set_window_bytes(uint64_t byte_count) { queue_->set_window_bytes(byte_count); }
 
 void DriveClient::read(const DriveCommand& command, const DriveRange& range) {
   queue_->submit_command(Opcode::read, command, range);

@@ -30,7 +30,7 @@ enum class DrivePriority : uint8_t { foreground, background };
 // A FUA write makes only its own data durable.
 enum class Durability : uint8_t { volatile_cache, force_unit_access };
 
-// One batched connection for drive commands. It does not allocate per command.
+// One batched connection for drive commands. It allocates only for a command beyond its window.
 //
 // Overlapping commands take effect in the order submitted. Others take effect, and all complete, in
 // any order.
@@ -48,6 +48,9 @@ class DriveClient {
 
   // Returns how many commands may be submitted now: 0 while disconnected.
   size_t get_free_command_count() const;
+  // While commands and results of `byte_count` bytes are in flight, later commands wait here, in
+  // their order, instead of in the network. It is above 0, and initially unlimited.
+  void set_window_bytes(uint64_t byte_count);
 
   void read(const DriveCommand& command, const DriveRange& range);
   // Returns the buffer for the data, to be filled before the next call on this client.

@@ -57,12 +57,12 @@ struct SlowFailureScenario : IdleScenario {
 
 TEST(SlowFailure, LinkDelayOfAnySeverityCostsOnePause) {
   for (const Link link : {Link::mirror, Link::enclosure_a}) {
-    for (const Duration delay : {2ms, 6ms, 10ms, 20ms, 50ms, 150ms, 400ms}) {
+    for (const Duration delay : {2ms, 6ms, 10ms, 20ms, 30ms, 50ms, 150ms, 400ms}) {
       SCOPED_TRACE(fmt::format("link={} delay={} ms", static_cast<int>(link), delay / 1ms));
       SlowFailureScenario scenario;
       scenario.array.impair_link(link, {.delay = delay}, {.delay = delay});
       scenario.expect_one_pause();
-      EXPECT_EQ(scenario.array.is_redundant(), delay < (link == Link::mirror ? 10ms : 20ms));
+      EXPECT_EQ(scenario.array.is_redundant(), delay < (link == Link::mirror ? 10ms : 25ms));
       EXPECT_OK(scenario.verify_and_heal());
     }
   }

@@ -18,7 +18,9 @@ struct RateLimits {
 struct VolumePolicy {
   uint32_t format_level = 1;  // Of new records.
   RateLimits limits;
-  uint32_t resync_window_record_count = 64;  // It applies to the shard's whole mirror link.
+  // These two apply to the shard's whole mirror link. See RecordWindows::set_backlog_share.
+  uint32_t resync_window_record_count = 64;
+  bool may_resync_window_grow = true;
   HostReservations reservations;
   Revocations revocations;
 

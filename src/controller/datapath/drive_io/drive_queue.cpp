@@ -45,6 +45,12 @@ void DriveQueue::set_stalled_load(size_t command_count, uint64_t transfer_bytes)
   stalled_bytes_ = transfer_bytes;
 }
 
+void DriveQueue::set_window(uint64_t byte_count, bool is_urgent) {
+  is_network_congested_ = byte_count != UINT64_MAX;
+  client_->set_window_bytes(is_network_congested_ && !is_urgent ? byte_count + stalled_bytes_
+                                                                : UINT64_MAX);
+}
+
 bool DriveQueue::is_below_limits(uint32_t limit_multiple) const {
   return client_->get_free_command_count() + stalled_command_count_ >=
              DriveClient::max_command_count - limit_multiple * max_queued_command_count &&
@@ -91,6 +97,7 @@ void DriveQueue::on_drive_completion(uint64_t command_index, DriveStatus status,
   const Command command = *std::exchange(commands_[command_index], std::nullopt);
   commands_.release(static_cast<uint32_t>(command_index));
   in_flight_bytes_ -= command.transfer_bytes;
+  completed_bytes_ += status == DriveStatus::ok ? command.transfer_bytes : 0;
   DEBUG_ONLY(check_invariants());
   on_activity_.schedule();
   if (observer_ != nullptr) {

@@ -33,6 +33,11 @@ class DriveQueue : private DriveCompletionHandler {
   bool is_saturated() const { return !is_below_limits(2); }
   // These commands in flight wait for a faulty drive, so they do not count against the limits.
   void set_stalled_load(size_t command_count, uint64_t transfer_bytes);
+  // See DriveClient::set_window_bytes. UINT64_MAX means that the network is not congested. Urgent
+  // commands ignore the window.
+  void set_window(uint64_t byte_count, bool is_urgent);
+  bool is_network_congested() const { return is_network_congested_; }
+  uint64_t take_completed_bytes() { return std::exchange(completed_bytes_, 0); }
   void set_observer(DriveQueueObserver* observer) { observer_ = observer; }
   // Returns the observer's index for the command that was submitted last.
   uint32_t get_last_command_index() const { return last_command_index_; }
@@ -78,11 +83,13 @@ class DriveQueue : private DriveCompletionHandler {
   size_t busy_route_count_ = 0;  // Of routes with a command in flight.
   uint64_t write_loss_count_ = 0;
   uint64_t in_flight_bytes_ = 0;
+  uint64_t completed_bytes_ = 0;
   size_t stalled_command_count_ = 0;
   uint64_t stalled_bytes_ = 0;
   DriveQueueObserver* observer_ = nullptr;
   uint32_t last_command_index_ = 0;
   uint64_t request_byte_limit_ = UINT64_MAX;
+  bool is_network_congested_ = false;
 };
 
 }  // namespace dyad

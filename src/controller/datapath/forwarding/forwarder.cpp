@@ -59,6 +59,14 @@ bool Forwarder::needs_reserved_space(const IoRequest& request, TimePoint round_t
                get_extra_forwarded_bytes(shard_.options) ||
            2 * (requests_.get_used_count() + 1) > max_forwarded_request_count;
   }
+  const uint64_t same_size_bytes =
+      get_bulk_bytes(request) > 0
+          ? outstanding_bulk_bytes_
+          : subtract_saturating(outstanding_bytes_, outstanding_bulk_bytes_);
+  if (same_size_bytes >= shard_.link->get_forwarding_window_bytes() &&
+      !is_reservation_operation(request.operation)) {
+    return true;
+  }
   const TimePoint now = shard_.reactor.get_time();
   Waiter candidate{.lane_id = {request.volume_id, get_class(request)},
                    .start_time = request.progress.first_arrival_time,

@@ -45,9 +45,9 @@ class Forwarder {
 
   // The next three take the same `round_time` for one request.
   bool can_forward(const IoRequest& request, TimePoint round_time) const;
-  // Returns whether the request would take a part of the window that is kept for others: for small
-  // requests, for those that the owner does not delay, or for the one that has waited longest.
-  // A request that does not fit may become that one.
+  // Returns whether the request would take a part of the window that is kept for others: for
+  // heartbeats, for small requests, for those that the owner does not delay, or for the one that
+  // has waited longest. A request that does not fit may become that one.
   bool needs_reserved_space(const IoRequest& request, TimePoint round_time);
   void forward_request(IoRequest& request, const VolumeAssignment& assignment,
                        TimePoint round_time);

@@ -91,7 +91,8 @@ void HomeScrubber::finish_pass() {
 // The shard's volumes take turns on one virtual clock. Returns whether this one's turn has come.
 bool HomeScrubber::reserve_bandwidth() {
   const TimePoint now = context_.reactor.get_time();
-  if (context_.is_destage_urgent()) {
+  // Its reads are foreground commands, which no window limits.
+  if (context_.is_destage_urgent() || context_.background_drives.is_network_congested()) {
     has_reserved_bandwidth_ = false;
     next_step_time_ = now + scrub_retry_delay;
     return false;

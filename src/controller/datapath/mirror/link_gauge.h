@@ -41,6 +41,8 @@ struct alignas(64) LinkGauge {
   std::atomic<SessionId> probed_session_id = 0;
   std::atomic<uint64_t> sent_bytes = 0;
   std::atomic<uint64_t> received_bytes = 0;
+  // The control reactor writes this one. See FailureDetector::is_mirror_link_congested.
+  std::atomic<bool> is_congested = false;
 };
 
 // The worst delays and the total traffic of all shards, at one tick.
@@ -49,6 +51,8 @@ struct DataPathSample {
   Duration link_delay{};    // The round trip to the partner's shard, behind the link's data.
   uint64_t sent_bytes = 0;  // On the mirror links, since the previous sample.
   uint64_t received_bytes = 0;
+  uint64_t drive_bytes = 0;  // Of the drive commands that have completed since then.
+  uint64_t host_bytes = 0;   // Of the hosts' requests that have arrived since then.
   bool lacks_drive_connection = false;
   bool are_links_probed = false;  // See LinkGauge::probed_session_id.
 };

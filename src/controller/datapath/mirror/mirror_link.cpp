@@ -27,18 +27,23 @@ MirrorLink::MirrorLink(Reactor& reactor, DetachedChannel channel, SessionId sess
   watch_partner();
 }
 
-bool MirrorLink::can_send_backlog() const {
-  const size_t oldest_index = (sent_backlog_count_ - backlog_window_size_) % backlog_window_.size();
-  return get_credit_count() > 0 && backlog_window_[oldest_index] <= remote_.received_record_count;
+// An owner does not slow down for a joiner whose link may yet be found too slow. Nor do records
+// yield to the queue of large forwarded requests, which cannot be split and which wait for them.
+bool MirrorLink::request_live_send() {
+  const bool can_send = windows_.can_send_live(is_proven_ && is_congested() &&
+                                               reactor_.get_time() >= large_message_expiry_time_);
+  is_holding_live_record_ |= !can_send;
+  return can_send && get_credit_count() > 0;
 }
 
 void MirrorLink::send_live_record(const RecordDescriptor& descriptor, Bytes data) {
-  ++sent_record_count_;
+  windows_.record_send(/*is_backlog=*/false, reactor_.get_time());
   send(MirrorMessage::live_record, descriptor, data);
 }
 
 void MirrorLink::send_backlog_record(const RecordDescriptor& descriptor, Bytes data) {
-  backlog_window_[sent_backlog_count_++ % backlog_window_.size()] = ++sent_record_count_;
+  ++sent_backlog_count_;
+  windows_.record_send(/*is_backlog=*/true, reactor_.get_time());
   send(MirrorMessage::backlog_record, descriptor, data);
 }
 
@@ -60,6 +65,10 @@ void MirrorLink::set_needs_journal_space(bool needs_journal_space) {
 }
 
 void MirrorLink::send_progress() {
+  if (has_held_live_record_ && !is_holding_live_record_) {
+    on_activity_.schedule();  // Writes may start again.
+  }
+  has_held_live_record_ = std::exchange(is_holding_live_record_, false);
   local_.granted_record_count = local_.received_record_count + frames_.get_mirror_reserve();
   assign_flag(local_.needs_space, cache_space_flag, frames_.is_exhausted());
   const bool is_due = std::exchange(is_progress_due_, false);
@@ -73,8 +82,9 @@ void MirrorLink::send_progress() {
 }
 
 void MirrorLink::check_invariants() const {
-  DCHECK_LE(remote_.received_record_count, sent_record_count_);
-  DCHECK_LE(sent_record_count_, remote_.granted_record_count);
+  windows_.check_invariants();
+  DCHECK_LE(remote_.received_record_count, windows_.get_sent_count());
+  DCHECK_LE(windows_.get_sent_count(), remote_.granted_record_count);
   DCHECK_LE(local_.received_record_count, sent_.granted_record_count);
   DCHECK_LE(remote_.answered_probe_sequence, sent_.probe_sequence);
 }
@@ -105,7 +115,7 @@ Status MirrorLink::on_message(uint16_t type, Bytes body) {
                             channel_->get_unsent_bytes());
   }
   on_activity_.schedule();
-  add_bytes(gauge_.received_bytes, body.size());
+  note_message_size(body.size());
   const auto message = static_cast<MirrorMessage>(type);
   if (message == MirrorMessage::link_progress) {
     return receive_progress(body);
@@ -122,12 +132,13 @@ Status MirrorLink::on_message(uint16_t type, Bytes body) {
 
 Status MirrorLink::receive_progress(Bytes body) {
   const auto progress = take_struct<LinkProgress>(body);
-  if (!progress || progress->received_record_count > sent_record_count_ ||
+  if (!progress || progress->received_record_count > windows_.get_sent_count() ||
       progress->granted_record_count < remote_.granted_record_count ||
       progress->answered_probe_sequence > sent_.probe_sequence) {
     return make_input_error("link_progress is truncated or counts messages that were not sent");
   }
   remote_ = *progress;
+  windows_.record_receipt(remote_.received_record_count, reactor_.get_time());
   local_.answered_probe_sequence = remote_.probe_sequence;
   if (gauge_.probe.is_pending() && is_probe_answered(watched_probe_sequence_)) {
     gauge_.probe.finish_probe(reactor_.get_time());

@@ -4,6 +4,8 @@
 #include "common/protocol/mirror_messages.h"
 #include "controller/datapath/cache/frame_allocator.h"
 #include "controller/datapath/mirror/link_gauge.h"
+#include "controller/datapath/mirror/record_windows.h"
+#include "controller/datapath/scheduler/request_class.h"
 
 namespace dyad {
 
@@ -35,16 +37,25 @@ class MirrorLink : private ChannelHandler {
   // These two concern a journal pool over half full, which has records of the other side's volumes.
   bool does_partner_need_journal_space() const;
   void set_needs_journal_space(bool needs_journal_space);
-  size_t get_credit_count() const { return remote_.granted_record_count - sent_record_count_; }
+  size_t get_credit_count() const {
+    return remote_.granted_record_count - windows_.get_sent_count();
+  }
   // More records would only grow the send buffer, and delay the probes behind them.
   bool is_window_full() const {
-    return sent_record_count_ - remote_.received_record_count >=
-           live_window_size + backlog_window_size_;
+    return windows_.is_live_window_full() || has_held_live_record_ || is_holding_live_record_;
   }
-  // The backlog has a small window of its own, so that live records never queue behind much of it.
-  bool can_send_backlog() const;
-  void set_backlog_window(size_t record_count) {
-    backlog_window_size_ = std::min(record_count, backlog_window_.size());
+  // If it returns false, call it again before each send_progress.
+  bool request_live_send();
+  bool can_send_backlog() const {
+    return get_credit_count() > 0 && windows_.can_send_backlog(is_congested());
+  }
+  // See RecordWindows::set_backlog_share.
+  void set_backlog_share(size_t record_count, bool may_grow) {
+    windows_.set_backlog_share(record_count, may_grow);
+  }
+  // Returns the most bytes of forwarded requests that leave room for heartbeats.
+  uint64_t get_forwarding_window_bytes() const {
+    return is_congested() ? windows_.get_congestion_window_bytes() : UINT64_MAX;
   }
   void send_live_record(const RecordDescriptor& descriptor, Bytes data);
   void send_backlog_record(const RecordDescriptor& descriptor, Bytes data);
@@ -55,6 +66,7 @@ class MirrorLink : private ChannelHandler {
     channel_->send_message(static_cast<uint16_t>(type), view_struct(header), payload);
     has_unwatched_traffic_ = true;
     add_bytes(gauge_.sent_bytes, payload.size());
+    note_message_size(payload.size());
   }
 
   // Returns the sequence of a probe that the next send_progress will send.
@@ -75,13 +87,19 @@ class MirrorLink : private ChannelHandler {
   void check_invariants() const;
 
  private:
-  static constexpr size_t live_window_size = 384;
-
   // A counter has one writer, so it needs no locked instruction.
   static void add_bytes(std::atomic<uint64_t>& counter, size_t byte_count) {
     counter.store(counter.load(std::memory_order_relaxed) + byte_count, std::memory_order_relaxed);
   }
 
+  void note_message_size(size_t byte_count) {
+    if (byte_count >= large_request_bytes) {
+      large_message_expiry_time_ = reactor_.get_time() + 1s;
+    }
+  }
+  bool is_congested() const { return gauge_.is_congested.load(std::memory_order_relaxed); }
+
+  void on_input(size_t byte_count) override { add_bytes(gauge_.received_bytes, byte_count); }
   Status on_message(uint16_t type, Bytes body) override;
   void on_close(const Status& cause) override { handler_.on_link_failure(cause); }
   Status receive_progress(Bytes body);
@@ -96,10 +114,12 @@ class MirrorLink : private ChannelHandler {
   LinkProgress local_;
   LinkProgress sent_;
   LinkProgress remote_;
-  uint64_t sent_record_count_ = 0;
+  RecordWindows windows_;
   uint64_t sent_backlog_count_ = 0;
-  std::array<uint64_t, 512> backlog_window_{};  // sent_record_count_ after each backlog record.
-  size_t backlog_window_size_ = 1;
+  TimePoint large_message_expiry_time_ = TimePoint::min();
+  // The congestion window has held a live record before the last send_progress, and since.
+  bool has_held_live_record_ = false;
+  bool is_holding_live_record_ = false;
   bool has_unwatched_traffic_ = false;
   uint64_t watched_probe_sequence_ = 0;
   bool is_progress_due_ = false;

@@ -41,7 +41,7 @@ bool MirrorSender::poll() {
   }
   for (; live_.get_next() != nullptr; live_.advance()) {
     const CachedRecord& record = *live_.get_next();
-    if (link_->get_credit_count() == 0 ||
+    if (!link_->request_live_send() ||
         (!withheld_lsns_.empty() && record.descriptor.lsn >= withheld_lsns_.front())) {
       return true;
     }

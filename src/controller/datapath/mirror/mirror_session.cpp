@@ -61,7 +61,6 @@ void MirrorSession::probe_generation(Callback<void(uint64_t)> on_reply) {
 }
 
 Status MirrorSession::on_message(uint16_t type, Bytes body) {
-  has_activity_ = true;
   last_message_time_ = reactor_.get_time();
   bool is_changed = false;
   if (type == static_cast<uint16_t>(SessionMessage::heartbeat) && body.size() == sizeof(uint64_t)) {

@@ -21,7 +21,7 @@ class MirrorSession : private ChannelHandler {
   const Status& get_close_cause() const { return close_cause_; }
   TimePoint get_last_message_time() const { return last_message_time_; }
 
-  // Returns whether a message has arrived since the previous call.
+  // Returns whether a byte has arrived since the previous call.
   bool take_activity() { return std::exchange(has_activity_, false); }
   // Returns the channel's round trip, which is measured only while `is_needed`.
   Duration measure_delay(bool is_needed);
@@ -42,6 +42,7 @@ class MirrorSession : private ChannelHandler {
   void check_invariants() const;
 
  private:
+  void on_input(size_t /*byte_count*/) override { has_activity_ = true; }
   Status on_message(uint16_t type, Bytes body) override;
   void on_close(const Status& cause) override { close(cause); }
 

@@ -219,6 +219,15 @@ bool Shard::are_drives_connected() const {
   return context_.foreground_drives.can_submit() && context_.background_drives.can_submit();
 }
 
+void Shard::set_background_window(uint64_t byte_count) {
+  const auto is_changing_owner = [](const auto& volume) {
+    return volume->get_owner() != nullptr ? !volume->get_owner()->is_accepting_requests()
+                                          : volume->get_assignment().role == VolumeRole::owner;
+  };
+  context_.background_drives.set_window(
+      byte_count, byte_count != UINT64_MAX && std::ranges::any_of(volumes_, is_changing_owner));
+}
+
 void Shard::submit_request(IoRequest& request, bool is_from_partner) {
   request.status = IoStatus::ok;
   request.challenge = {};
@@ -234,6 +243,7 @@ void Shard::submit_request(IoRequest& request, bool is_from_partner) {
                        is_from_partner ? Duration() : request.transfer_wait);
   (request.operation == IoOperation::read ? totals_.read_count : totals_.write_count) +=
       is_from_partner ? 0 : 1;
+  host_bytes_ += is_from_partner ? 0 : get_transfer_bytes(request);
   route_request(request);
 }
 

@@ -51,6 +51,14 @@ class Shard : private MirrorLinkHandler, private VolumeDirectory {
   void set_isolated(bool is_isolated);
   void reconnect_drives();
   bool are_drives_connected() const;
+  // Limits the background drive commands in flight, unless a change of owner waits for them.
+  void set_background_window(uint64_t byte_count);
+  // These two return the data that has crossed the network since their previous call.
+  uint64_t take_drive_bytes() {
+    return context_.foreground_drives.take_completed_bytes() +
+           context_.background_drives.take_completed_bytes();
+  }
+  uint64_t take_host_bytes() { return std::exchange(host_bytes_, 0); }
 
   void submit_request(IoRequest& request, bool is_from_partner);
 
@@ -114,6 +122,7 @@ class Shard : private MirrorLinkHandler, private VolumeDirectory {
   WaitTimes wait_times_;
   TimePoint tick_time_;
   bool has_journal_backlog_ = false;  // See RequestScheduler::Outcome.
+  uint64_t host_bytes_ = 0;
   bool is_isolated_ = false;
 };
 

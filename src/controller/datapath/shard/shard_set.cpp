@@ -144,6 +144,8 @@ DataPathSample ShardSet::sample_health(SessionId session_id) {
       sample.link_delay = std::max(sample.link_delay, gauge.link.probe.get_delay(now));
       sample.sent_bytes += gauge.link.sent_bytes;
       sample.received_bytes += gauge.link.received_bytes;
+      sample.drive_bytes += gauge.drive_bytes.exchange(0);
+      sample.host_bytes += gauge.host_bytes.exchange(0);
       sample.lacks_drive_connection |= !gauge.are_drives_connected;
       sample.are_links_probed &= gauge.link.probed_session_id == session_id;
     }
@@ -162,6 +164,15 @@ DataPathSample ShardSet::sample_health(SessionId session_id) {
   return sample;
 }
 
+void ShardSet::set_congestion(bool is_mirror_link_congested, uint64_t background_window_bytes) {
+  for (ShardGauge& gauge : gauges_) {
+    gauge.link.is_congested = is_mirror_link_congested;
+    gauge.background_window_bytes =
+        background_window_bytes /
+        (background_window_bytes == UINT64_MAX ? 1 : options_.shard_count);
+  }
+}
+
 void ShardSet::check_invariants() const {
   DCHECK_GE(gauges_.size(), shards_.size());
   DCHECK_LE(destage_totals_.urgent_shard_count.load(), std::ssize(shards_));
@@ -173,6 +184,9 @@ void ShardSet::probe_shard(uint32_t shard_index) {
   gauge.thread_probe.finish_probe(get_reactor(shard_index).get_time());
   if (shard_index < options_.shard_count) {
     gauge.are_drives_connected = shards_[shard_index]->are_drives_connected();
+    shards_[shard_index]->set_background_window(gauge.background_window_bytes);
+    gauge.drive_bytes += shards_[shard_index]->take_drive_bytes();
+    gauge.host_bytes += shards_[shard_index]->take_host_bytes();
     if (MirrorLink* link = shards_[shard_index]->get_link()) {
       link->watch_partner();
     }

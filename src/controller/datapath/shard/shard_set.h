@@ -47,6 +47,8 @@ class ShardSet : public VolumeService {
   // `channels` has one element for each shard.
   void open_links(std::vector<DetachedChannel> channels, SessionId session_id);
   void mark_links_proven();
+  // Applies what the failure detector has measured. The shards share `background_window_bytes`.
+  void set_congestion(bool is_mirror_link_congested, uint64_t background_window_bytes);
   void close_links();
   // Passes the partner's messages to the shards, and collects those that they have for it.
   void exchange_outcomes(OutcomeMessages received, Callback<void(OutcomeMessages)> on_collected);
@@ -60,6 +62,9 @@ class ShardSet : public VolumeService {
  private:
   struct ShardGauge {
     LinkGauge link;
+    std::atomic<uint64_t> drive_bytes = 0;
+    std::atomic<uint64_t> host_bytes = 0;
+    std::atomic<uint64_t> background_window_bytes = UINT64_MAX;
     ProbeTimer thread_probe;
     std::atomic<bool> are_drives_connected = false;
   };

@@ -111,7 +111,8 @@ void Volume::assume_role() {
 
 void Volume::apply_policy() {
   if (shard_.link != nullptr) {
-    shard_.link->set_backlog_window(assignment_.policy.resync_window_record_count);
+    shard_.link->set_backlog_share(assignment_.policy.resync_window_record_count,
+                                   assignment_.policy.may_resync_window_grow);
   }
   if (std::exchange(limits_, assignment_.policy.limits) == assignment_.policy.limits) {
     return;

@@ -1,6 +1,6 @@
 #include "controller/failover/failure_detector.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "controller/failover/rejoin_backoff.h"
 
@@ -22,7 +22,7 @@ class Detector : public testing::Test {
       }
       mailbox.heartbeat_count += is_mailbox_advancing ? 1 : 0;
       if (is_enclosure_answering) {
-        detector.record_heartbeat_reply(mailbox, tick_interval);
+        detector.record_heartbeat_reply(mailbox, tick_interval, round_trip);
       }
     }
     return std::nullopt;
@@ -47,6 +47,7 @@ class Detector : public testing::Test {
                       .data_path = {.are_links_probed = true},
                       .can_replace_partner = true};
   MailboxSample mailbox{.boot_id = partner_boot, .thread_delay = 50us};
+  Duration round_trip = 100us;
   bool is_mailbox_advancing = true;
   bool is_enclosure_answering = true;
 };
@@ -85,12 +86,73 @@ TEST_F(Detector, OnlyFrequentStallsAddUp) {
   EXPECT_TRUE(repeat_link_stall(250ms));
 }
 
-TEST_F(Detector, BusyLinkIsSlowOnlyIfItsControlChannelIsSlowToo) {
+TEST_F(Detector, BusyLinkGetsSmallerWindowsAndIsSlowOnlyIfItsDelayOutlastsItsTraffic) {
   sample.data_path.link_delay = 100ms;
   sample.data_path.sent_bytes = 2'000'000;
   EXPECT_EQ(run_until_verdict(), std::nullopt);
+  EXPECT_FALSE(detector.is_mirror_link_congested());
   sample.control_delay = 30ms;
-  EXPECT_EQ(run_until_verdict(), 350ms);
+  EXPECT_EQ(run_until_verdict(), std::nullopt);
+  EXPECT_TRUE(detector.is_mirror_link_congested());
+  sample.data_path.sent_bytes = 10'000;
+  EXPECT_THAT(run_until_verdict(), testing::Optional(testing::Le(550ms)));
+}
+
+TEST_F(Detector, MirrorLinkIsKeptWhileTheEnclosureLinkIsSlowToo) {
+  sample.data_path.link_delay = sample.control_delay = 60ms;
+  round_trip = 20ms;
+  EXPECT_EQ(run_until_verdict(), std::nullopt);
+}
+
+TEST_F(Detector, SustainedDelayLengthensTheLimitOnSilenceUpToABound) {
+  round_trip = 1h;
+  ASSERT_EQ(run_until_verdict(1s), std::nullopt);
+  round_trip = 100us;
+  sample.has_control_message = is_mailbox_advancing = false;
+  EXPECT_EQ(run_until_verdict(), 750ms - tick_interval);
+}
+
+TEST_F(Detector, OneLateReplyLeavesTheLimitOnSilence) {
+  detector.record_heartbeat_reply(mailbox, {}, 900ms);
+  ASSERT_EQ(run_until_verdict(50ms), std::nullopt);
+  sample.has_control_message = is_mailbox_advancing = false;
+  EXPECT_EQ(run_until_verdict(), 125ms - tick_interval);
+}
+
+TEST_F(Detector, ControlChannelOutlastsTwoRetransmissionsWhileOtherBytesArrive) {
+  sample.has_control_message = false;
+  sample.data_path.received_bytes = 1;
+  EXPECT_EQ(run_until_verdict(), 750ms - tick_interval);
+}
+
+// Returns whether the partner counts as stalled when its heartbeats are `interval` apart.
+bool is_heartbeat_interval_a_failure(Duration failure_timeout, Duration interval,
+                                     const NetworkReport& network = {}) {
+  const FailureTimeouts timeouts{failure_timeout};
+  FailureDetector detector(timeouts);
+  bool has_stalled = false;
+  for (Duration time{}; time < 1min; time += timeouts.tick_interval) {
+    detector.tick({}).IgnoreError();
+    detector.record_heartbeat_reply({.boot_id = 7,
+                                     .heartbeat_count = static_cast<uint64_t>(time / interval),
+                                     .network = network},
+                                    timeouts.tick_interval, 100us);
+    has_stalled |= detector.has_partner_stalled();
+  }
+  return has_stalled;
+}
+
+TEST(HeartbeatInterval, ItsToleranceFollowsFailureTimeout) {
+  EXPECT_FALSE(is_heartbeat_interval_a_failure(125ms, 50ms));
+  EXPECT_TRUE(is_heartbeat_interval_a_failure(125ms, 75ms));
+  EXPECT_FALSE(is_heartbeat_interval_a_failure(1s, 400ms));
+  EXPECT_TRUE(is_heartbeat_interval_a_failure(1s, 600ms));
+}
+
+TEST(HeartbeatInterval, PartnerWithABusyEnclosureLinkIsNotSlow) {
+  EXPECT_FALSE(is_heartbeat_interval_a_failure(
+      125ms, 300ms, {.enclosure_delay = 290ms, .is_enclosure_link_busy = true}));
+  EXPECT_TRUE(is_heartbeat_interval_a_failure(125ms, 300ms, {.enclosure_delay = 290ms}));
 }
 
 TEST_F(Detector, PartnerWithAStarvedThreadLosesItsProtection) {
