@@ -43,6 +43,7 @@ void GroupAppender::remove_source(RecordSource& source) {
       run.source = run.source == &source ? nullptr : run.source;
     }
   }
+  submit_call_->schedule();
 }
 
 void GroupAppender::poll_source(RecordSource& source) {
@@ -95,6 +96,11 @@ void GroupAppender::state_idle_commits() {
 }
 
 void GroupAppender::submit_groups() {
+  // The failed records have left with their volumes. No retry would end the wait, and no write
+  // starts during it.
+  if (groups_.empty() && requests_.empty() && source_queue_.empty()) {
+    end_failure_wait();
+  }
   const TimePoint now = context_.reactor.get_time();
   if (const auto has_earlier_records = std::exchange(has_earlier_records_, std::nullopt)) {
     gather_policy_.note_arrival(now, *has_earlier_records);
@@ -276,12 +282,16 @@ Task<> GroupAppender::complete_groups() {
   }
 }
 
-void GroupAppender::count_group(Group& group) {
-  failure_count_ = 0;
+void GroupAppender::end_failure_wait() {
   if (failure_wait_) {
     failure_wait_.reset();
     wake_sources();
   }
+}
+
+void GroupAppender::count_group(Group& group) {
+  failure_count_ = 0;
+  end_failure_wait();
   ++statistics_.group_count;
   statistics_.record_count += group.selection.get_record_count();
   if (group.contents) {

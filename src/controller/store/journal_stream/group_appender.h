@@ -85,6 +85,7 @@ class GroupAppender {
   // Takes records from the sources, and chooses the group's location.
   void encode_records(Group& group);
   Task<> complete_groups();
+  void end_failure_wait();
   void count_group(Group& group);
   void abandon_groups();
   // Removes the oldest group, and closes its segment if that gets no other.

@@ -162,6 +162,20 @@ TEST(JournalStream, RejectsWritesWhileAllDrivesFailAndThenContinues) {
   partition.verify_records();
 }
 
+TEST(JournalStream, EndsTheRejectionWhenTheFailedRecordsHaveLeft) {
+  TestPartition partition(1, {});
+  start_serving(partition);
+  partition.fixture.media.faults.fill(DriveFault::failing);
+  ASSERT_TRUE(partition.write_record(1, RecordMix::pages));
+  partition.run_for(5s);
+  ASSERT_TRUE(partition.get_volume(2).sink->has_been_rejected());
+
+  partition.get_volume(1).sink.reset();  // As when its mode becomes `mirrored`.
+  partition.fixture.media.faults = {};
+  partition.run_for(1s);
+  EXPECT_TRUE(partition.get_volume(2).sink->is_ready());
+}
+
 TEST(JournalStream, ScansASegmentWhoseSummaryIsDestroyed) {
   TestPartition partition(1, {});
   start_serving(partition);
