@@ -53,8 +53,12 @@ Both checks judged the same runs, with 75% of the seeds at level 3. The defects 
 ## Dropped
 
 - **No bound on overtaking while a command is in its host's queue.** It explained no further seed, and lost one of the starved volume's 16.
-- **Excusing every wait beside a tolerated fault.** It would hide the replay above, which is a real stall.
+- **Excusing every wait beside a tolerated fault.** It would hide a stall.
 
-## What can still fail by chance
+## A replay beside a tolerated fault
 
-The replay and one of the two slow threads still fail. Both break promise 4 through KI-62, at level 3 with a window of 6 KiB, so they are true failures.
+The first version left the replay above as a failure. Three more followed in about 10,000 seeds, at levels 3 and 4: a takeover reads 1.4 to 2.8 MB of journal, and a
+window of 6 KiB with 6 ms of delay carries 1 MB/s. At that rate about half of all commits would fail.
+
+So while a volume recovers on such a controller, the bytes that are read add their transfer time to the limit, up to 3 s. An idle stall reads nothing and gets nothing. The seed counts as
+degraded. **This is a third respect in which the check is weaker:** those runs break promise 4 through KI-62, and the old check failed each of them. Now the third in a run does.

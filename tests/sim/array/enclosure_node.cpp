@@ -270,6 +270,7 @@ class EnclosureNode::Storage final : public enclosure::Drives,
     if (is_failed(operation)) {
       has_succeeded = false;
     } else if (operation.opcode == Opcode::read) {
+      node_.read_bytes_ += operation.is_background ? 0 : range.length_bytes;
       has_succeeded = is_readable(range) && !has_bad_sector(range);
       node_.media_.drives.read_range(range, operation.output);
     } else if (operation.opcode == Opcode::find_data) {

@@ -33,19 +33,21 @@ constexpr CheckpointCost level_3_cost{.storage_step_count = 5,
 
 // The mirror copy, the read of a partial page, the stripe, a leaf, an index page, the root and the
 // marker. The stripe and each page of the map end in a whole row, and a root has three copies of
-// two pages. Both partitions of a shard write those for the same frames. A short group of the
-// journal is three copies.
+// three pages. Both partitions of a shard write those for the same frames. A short group of the
+// journal is three copies, and each of its segments takes a root to name it and one to free it.
 CheckpointCost get_store_cost(const StoreGeometry& geometry) {
-  const uint64_t row_bytes = uint64_t{geometry.data_width + geometry.parity_count} * page_bytes;
+  const uint64_t column_count = geometry.data_width + geometry.parity_count;
+  const uint64_t row_bytes = column_count * page_bytes;
   const uint64_t copy_count = 1 + geometry.parity_count;
-  const uint64_t stripe_page_count =
-      uint64_t{geometry.get_max_stripe_row_count()} * geometry.data_width;
-  return {
-      .storage_step_count = 6,
-      .round_trip_count = 7,
-      .fixed_bytes = all_slots.size() * (3 * row_bytes + copy_count * 2 * page_bytes),
-      .bytes_per_page = geometry.get_max_stripe_row_count() * row_bytes / (stripe_page_count - 1),
-      .journal_bytes_per_page = copy_count * (page_bytes + sector_bytes)};
+  const uint64_t root_bytes = copy_count * 3 * page_bytes;
+  const uint64_t group_bytes = copy_count * (page_bytes + sector_bytes);
+  const uint64_t row_count = geometry.get_max_stripe_row_count();
+  return {.storage_step_count = 6,
+          .round_trip_count = 7,
+          .fixed_bytes = all_slots.size() * (3 * row_bytes + root_bytes),
+          .bytes_per_page = row_count * row_bytes / (row_count * geometry.data_width - 1),
+          .journal_bytes_per_page =
+              group_bytes + 2 * root_bytes * group_bytes / (column_count * geometry.unit_bytes)};
 }
 
 CheckpointCost get_checkpoint_cost(const ArrayOptions& options, uint32_t format_level) {
