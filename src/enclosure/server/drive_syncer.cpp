@@ -1,14 +1,23 @@
 #include "enclosure/server/drive_syncer.h"
 
 #include <algorithm>
+#include <thread>
 
 namespace dyad::enclosure {
+namespace {
+
+bool are_redundant(std::span<DriveOperation* const> writes, bool has_callees) {
+  return !has_callees && std::ranges::all_of(writes, &DriveOperation::is_redundant);
+}
+
+}  // namespace
 
 DriveSyncer::DriveSyncer(std::span<const std::unique_ptr<DriveFile>> files,
                          WriteCountFile& write_counts)
     : write_counts_(write_counts) {
   for (const std::unique_ptr<DriveFile>& file : files) {
-    drives_.push_back({file.get(), &queues_[&file->get_medium()]});
+    const Medium& medium = file->get_medium();
+    drives_.push_back({file.get(), &queues_[&medium], &devices_[medium.device_number]});
   }
 }
 
@@ -44,6 +53,8 @@ void DriveSyncer::finish_write(DriveOperation& write) {
 
 void DriveSyncer::start_worker(const Drive& drive) {
   if (!std::exchange(drive.queue->has_worker, true)) {
+    const std::lock_guard lock(drive.device->mutex);
+    drive.device->pacer.add_busy_file();
     workers_.submit_work([this, &drive] { run_syncs(drive); });
   }
 }
@@ -52,8 +63,9 @@ void DriveSyncer::run_syncs(const Drive& drive) {
   Queue& queue = *drive.queue;
   std::unique_lock lock(queue.mutex);
   while (!queue.requests.empty()) {
-    Requests requests = std::exchange(queue.requests, {});
+    Requests requests = take_requests(drive, lock);
     lock.unlock();
+    const TimePoint start_time = std::chrono::steady_clock::now();
     sync_medium(*drive.file, requests.writes, !requests.callees.empty());
     for (DriveOperation* write : requests.writes) {
       write->reactor->post(*write);
@@ -62,8 +74,27 @@ void DriveSyncer::run_syncs(const Drive& drive) {
       callee.reactor->post(std::move(callee.on_done));
     }
     lock.lock();
+    const std::lock_guard device_lock(drive.device->mutex);
+    drive.device->pacer.record_sync(std::chrono::steady_clock::now() - start_time);
   }
   queue.has_worker = false;
+  const std::lock_guard device_lock(drive.device->mutex);
+  drive.device->pacer.remove_busy_file();
+}
+
+DriveSyncer::Requests DriveSyncer::take_requests(const Drive& drive,
+                                                 std::unique_lock<std::mutex>& queue_lock) {
+  Requests& requests = drive.queue->requests;
+  if (are_redundant(requests.writes, !requests.callees.empty())) {
+    queue_lock.unlock();
+    std::unique_lock device_lock(drive.device->mutex);
+    const TimePoint start_time =
+        drive.device->pacer.schedule_sync(std::chrono::steady_clock::now());
+    device_lock.unlock();
+    std::this_thread::sleep_until(start_time);
+    queue_lock.lock();
+  }
+  return std::exchange(requests, {});
 }
 
 // The medium counts a failure. A device is copied as a whole, so one drive's count covers it.
@@ -71,9 +102,7 @@ void DriveSyncer::sync_medium(DriveFile& file, std::span<DriveOperation* const> 
                               bool has_callees) {
   const Status file_status = file.check_file();
   if (const std::optional<WriteCount> count = file.sync_with_count()) {
-    const bool is_redundant =
-        !has_callees && std::ranges::all_of(writes, &DriveOperation::is_redundant);
-    write_counts_.store_count(file, *count, /*is_durable=*/!is_redundant);
+    write_counts_.store_count(file, *count, /*is_durable=*/!are_redundant(writes, has_callees));
   }
   for (DriveOperation* write : writes) {
     drives_[write->range.drive_index].file->set_result(*write, file_status);
