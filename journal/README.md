@@ -87,6 +87,7 @@ Benchmarks, profiles and test campaigns, with their methods and results.
 - [The baseline](measurements/baseline.md)
 - [A clean installation](measurements/clean-install.md)
 - [Cost of the fixes after 3f144f6](measurements/cost-of-the-fixes.md)
+- [Drive faults beside the reference load](measurements/drive-faults.md)
 - [The first runs at full scale](measurements/dedicated-cpus.md)
 - [Seeds that exceed a pause limit](measurements/failing-seeds.md)
 - [The independent audit](measurements/independent-audit.md)

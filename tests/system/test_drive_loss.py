@@ -1,10 +1,13 @@
 """At format level 4, a third drive fails, and an upgrade follows a rebuild."""
 
+import pytest
+
 from lab_harness import BUILD_DIRECTORY, wait_until
 
 DEAD_DRIVES = ("3", "9", "16", "17", "21")
 
 
+@pytest.mark.duration(seconds=25)
 def test_lost_blocks_are_listed_until_they_are_overwritten(lab):
     def list_lost_blocks():
         return lab.run_json("volume", "lost-blocks", "vol1")

@@ -43,6 +43,35 @@ bool is_scrub_due(const wire::StoreConfig& store, std::chrono::seconds unix_time
              scrub_interval;
 }
 
+// Of all partitions that report.
+struct DriveFaults {
+  void add_report(const PartitionProgress& progress) {
+    bypassed_drives |= progress.bypassed_drives;
+    drives_to_fail |= progress.drives_to_fail;
+    late_drives |= progress.late_drives;
+    corrupting_drives |= progress.corrupting_drives;
+  }
+
+  void fail_drives(wire::ArrayConfig& config, Transition& transition) const {
+    for (uint32_t index = 0; index < drive_count; ++index) {
+      if (drives_to_fail[index] && !config.store().drives(static_cast<int>(index)).failed() &&
+          fail_drive(config, index, bypassed_drives).ok()) {
+        ++transition.volume_counts[Transition::drive_failed];
+        wire::DriveConfig& drive = *config.mutable_store()->mutable_drives(static_cast<int>(index));
+        if (corrupting_drives[index] || late_drives[index]) {
+          drive.set_failure_cause(corrupting_drives[index] ? wire::DriveConfig::WRONG_DATA
+                                                           : wire::DriveConfig::SLOW);
+        }
+      }
+    }
+  }
+
+  DriveMask bypassed_drives;
+  DriveMask drives_to_fail;
+  DriveMask late_drives;
+  DriveMask corrupting_drives;
+};
+
 }  // namespace
 
 DriveSet make_drive_set(const wire::StoreConfig& store) {
@@ -60,27 +89,21 @@ Transition plan_drive_change(const ArrayState& state, BootId boot_id,
                              std::optional<std::chrono::seconds> unix_time) {
   Transition transition{.transaction = {.expected_generation = state.generation}};
   std::vector<const PartitionProgress*> due_progress;
-  DriveMask bypassed_drives;
-  DriveMask drives_to_fail;
-  DriveMask late_drives;
-  DriveMask corrupting_drives;
+  DriveFaults faults;
   for (const PartitionProgress& entry : progress) {
     const PartitionState* partition = find_reporting_partition(state, boot_id, entry);
     // A drive's states never repeat, so equal ones show that the report is of the present.
     if (partition == nullptr || entry.drives != make_drive_set(state.config->store())) {
       continue;
     }
-    bypassed_drives |= entry.bypassed_drives;
-    drives_to_fail |= entry.drives_to_fail;
-    late_drives |= entry.late_drives;
-    corrupting_drives |= entry.corrupting_drives;
+    faults.add_report(entry);
     if (has_new_protection(entry, *partition->config) || has_new_scrub(entry, *partition->config)) {
       due_progress.push_back(&entry);
     }
   }
   const bool starts_scrub =
       unix_time && !progress.empty() && is_scrub_due(state.config->store(), *unix_time);
-  if (due_progress.empty() && drives_to_fail.none() && !starts_scrub) {
+  if (due_progress.empty() && faults.drives_to_fail.none() && !starts_scrub) {
     return transition;
   }
   wire::ArrayConfig config = *state.config;
@@ -90,17 +113,7 @@ Transition plan_drive_change(const ArrayState& state, BootId boot_id,
                      static_cast<int>(entry->id - first_partition_id)),
                  transition);
   }
-  for (uint32_t index = 0; index < drive_count; ++index) {
-    if (drives_to_fail[index] && !config.store().drives(static_cast<int>(index)).failed() &&
-        fail_drive(config, index, bypassed_drives).ok()) {
-      ++transition.volume_counts[Transition::drive_failed];
-      wire::DriveConfig& drive = *config.mutable_store()->mutable_drives(static_cast<int>(index));
-      if (corrupting_drives[index] || late_drives[index]) {
-        drive.set_failure_cause(corrupting_drives[index] ? wire::DriveConfig::WRONG_DATA
-                                                         : wire::DriveConfig::SLOW);
-      }
-    }
-  }
+  faults.fail_drives(config, transition);
   // A new store only begins its first interval.
   if (starts_scrub && config.store().scrub_unix_time_s() != 0) {
     CHECK(start_scrub(config).ok());

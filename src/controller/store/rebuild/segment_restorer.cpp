@@ -14,7 +14,9 @@ constexpr uint32_t slice_row_count = 8;
 struct SegmentRestorer::Rows {
   MutableBytes get_fragment(uint32_t column_index) const {
     const size_t fragment_bytes = size_t{row_count} * page_bytes;
-    return {&restored[column_index * fragment_bytes], fragment_bytes};
+    return intact_columns[column_index]
+               ? stored.get_fragment(column_index)
+               : MutableBytes(&restored[column_index * fragment_bytes], fragment_bytes);
   }
   MutableBytes get_page(uint32_t column_index, uint32_t row_index) const {
     return get_fragment(column_index).subspan(size_t{row_index} * page_bytes, page_bytes);
@@ -25,6 +27,8 @@ struct SegmentRestorer::Rows {
   RowBuffer stored;
   std::unique_ptr<std::byte[]> restored;
   std::vector<ColumnSet> verified_columns;  // Of each row.
+  ColumnSet intact_columns;  // Every page is right as it was read, so `restored` lacks them.
+  bool has_parity = false;
 };
 
 Task<RestoreResult> SegmentRestorer::restore_segment(SegmentLayout target) {
@@ -82,7 +86,10 @@ Task<RestoreResult> SegmentRestorer::restore_rows(const SegmentLayout& target, u
   co_await rows.stored.try_read_columns(cause_ == DriveCause::scrub
                                             ? prompt_columns
                                             : take_columns(prompt_columns, layout.data_width));
+  co_await recover_whole_columns(rows);
   uint32_t unverified_count = co_await recover_data(rows);
+  // A rebuild compares the parity that it has read only if something was wrong.
+  bool needs_parity = cause_ == DriveCause::scrub || unverified_count > 0;
   if ((unverified_count > 0 || has_unscrubbed_column(rows.stored)) && is_current()) {
     co_await wait_for_remaining_columns(rows.stored);
     const bool has_all_columns = rows.stored.has_all_existing_columns();
@@ -92,27 +99,75 @@ Task<RestoreResult> SegmentRestorer::restore_rows(const SegmentLayout& target, u
       co_return is_current() ? RestoreResult::blocked : RestoreResult::released;
     }
   }
+  for (uint32_t column = layout.data_width; column < layout.get_column_count(); ++column) {
+    needs_parity |= target.units[column] != layout.units[column];
+  }
+  if (needs_parity && layout.parity_count > 0) {
+    co_await restore_parity(rows);
+  }
   if (!is_current()) {
     co_return RestoreResult::released;
   }
   counters_.lost_page_count += unverified_count;
-  if (layout.parity_count > 0) {
-    std::array<Bytes, max_data_width> data;
-    for (uint32_t column = 0; column < layout.data_width; ++column) {
-      data[column] = rows.get_fragment(column);
-    }
-    compute_parity(std::span(data).first(layout.data_width), rows.get_fragment(layout.data_width),
-                   rows.get_fragment(layout.data_width + 1));
-  }
   const RestoreResult result = co_await write_columns(target, rows);
   counters_.row_count += result == RestoreResult::done ? row_count : 0;
   co_return result;
+}
+
+Task<> SegmentRestorer::restore_parity(Rows& rows) {
+  const uint32_t data_width = segment_.layout.data_width;
+  for (uint32_t row = 0; row < rows.row_count; row += slice_row_count) {
+    const auto get_slice = [&](uint32_t column_index) {
+      return rows.get_fragment(column_index)
+          .subspan(size_t{row} * page_bytes,
+                   size_t{std::min(slice_row_count, rows.row_count - row)} * page_bytes);
+    };
+    std::array<Bytes, max_data_width> data;
+    for (uint32_t column = 0; column < data_width; ++column) {
+      data[column] = get_slice(column);
+    }
+    compute_parity(std::span(data).first(data_width), get_slice(data_width),
+                   get_slice(data_width + 1));
+    co_await context_.condition.sleep_for({});
+  }
+  rows.has_parity = true;
+}
+
+// The usual case needs no copy of a column that was read, and one decoding of each other one.
+Task<> SegmentRestorer::recover_whole_columns(Rows& rows) {
+  const ColumnSet absent_columns = rows.stored.get_absent_columns();
+  for (uint32_t column = 0; column < segment_.layout.data_width; ++column) {
+    const bool is_absent = absent_columns[column];
+    if (is_absent && absent_columns.count() > segment_.layout.parity_count) {
+      continue;
+    }
+    const MutableBytes fragment =
+        is_absent ? rows.get_fragment(column) : rows.stored.get_fragment(column);
+    if (is_absent) {
+      rows.stored.reconstruct_rows(column, 0, absent_columns, fragment);
+    }
+    bool is_right = true;
+    for (uint32_t row = 0; row < rows.row_count && is_right; ++row) {
+      is_right = is_stripe_row_[rows.first_row + row] &&
+                 find_checksum(column, rows.first_row + row) ==
+                     compute_page_checksum(fragment.subspan(size_t{row} * page_bytes, page_bytes));
+    }
+    charge_work(page_copy_cost * rows.row_count);
+    rows.intact_columns[column] = is_right && !is_absent;
+    for (ColumnSet& verified : rows.verified_columns) {
+      verified[column] = is_right;
+    }
+    co_await context_.condition.sleep_for({});
+  }
 }
 
 Task<uint32_t> SegmentRestorer::recover_data(Rows& rows) {
   uint32_t unverified_count = 0;
   for (uint32_t row = 0; row < rows.row_count; ++row) {
     ColumnSet& verified = rows.verified_columns[row];
+    if (verified.count() == segment_.layout.data_width) {
+      continue;
+    }
     for (uint32_t column = 0; column < segment_.layout.data_width; ++column) {
       verified[column] = verified[column] || recover_data_page(rows, column, row);
     }
@@ -133,8 +188,7 @@ bool SegmentRestorer::recover_data_page(Rows& rows, uint32_t column_index,
     std::ranges::fill(page, std::byte{});
     return true;
   }
-  const std::optional<uint64_t> checksum =
-      checksums_[column_index * segment_.contents.row_count + rows.first_row + row_index];
+  const std::optional<uint64_t> checksum = find_checksum(column_index, rows.first_row + row_index);
   if (checksum &&
       rows.stored.recover_page(row_index,
                                {{segment_.layout.get_address(column_index, 0), *checksum}, page})) {
@@ -144,7 +198,7 @@ bool SegmentRestorer::recover_data_page(Rows& rows, uint32_t column_index,
   if (!absent_columns[column_index]) {
     std::ranges::copy(rows.stored.get_page(column_index, row_index), page.begin());
   } else if (absent_columns.count() <= segment_.layout.parity_count) {
-    rows.stored.reconstruct_page(column_index, row_index, absent_columns, page);
+    rows.stored.reconstruct_rows(column_index, row_index, absent_columns, page);
   } else {
     std::ranges::fill(page, std::byte{});
   }
@@ -203,7 +257,8 @@ bool SegmentRestorer::needs_repair(const Rows& rows, uint32_t column_index,
   const SegmentLayout& layout = segment_.layout;
   const ColumnSet& verified = rows.verified_columns[row_index];
   if (get_unit_state(context_, layout.units[column_index]) != UnitState::available ||
-      !(verified[column_index] || verified.count() == layout.data_width)) {
+      rows.intact_columns[column_index] ||
+      !(verified[column_index] || (rows.has_parity && verified.count() == layout.data_width))) {
     return false;
   }
   // Zeros make another row readable again, but a replay may still need what it has.

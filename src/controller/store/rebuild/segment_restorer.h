@@ -48,6 +48,11 @@ class SegmentRestorer {
   Task<> load_checksums();
   Task<RestoreResult> restore_rows(const SegmentLayout& target, uint32_t first_row,
                                    uint32_t row_count);
+  std::optional<uint64_t> find_checksum(uint32_t column_index, uint32_t row_index) const {
+    return checksums_[column_index * segment_.contents.row_count + row_index];
+  }
+  Task<> restore_parity(Rows& rows);
+  Task<> recover_whole_columns(Rows& rows);
   // Returns how many data pages stay unverified.
   Task<uint32_t> recover_data(Rows& rows);
   bool recover_data_page(Rows& rows, uint32_t column_index, uint32_t row_index) const;

@@ -83,11 +83,11 @@ ColumnSet RowBuffer::get_absent_columns() const {
   return ColumnSet((1U << layout_.get_column_count()) - 1) & ~present_columns_;
 }
 
-void RowBuffer::reconstruct_page(uint32_t column_index, uint32_t row_index, ColumnSet excluded,
+void RowBuffer::reconstruct_rows(uint32_t column_index, uint32_t row_index, ColumnSet excluded,
                                  MutableBytes output) const {
   std::array<Bytes, max_column_count> pages;
   for (uint32_t column = 0; column < layout_.get_column_count(); ++column) {
-    pages[column] = get_page(column, row_index);
+    pages[column] = get_fragment(column).subspan(size_t{row_index} * page_bytes, output.size());
   }
   reconstruct_column(std::span(pages).first(layout_.get_column_count()), excluded, column_index,
                      output);
@@ -106,7 +106,7 @@ bool RowBuffer::recover_page(uint32_t row_index, const PageRead& read) const {
     if (excluded.count() > layout_.parity_count) {
       return false;
     }
-    reconstruct_page(column_index, row_index, excluded, read.destination);
+    reconstruct_rows(column_index, row_index, excluded, read.destination);
     return has_expected_checksum(read);
   };
   const ColumnSet missing = get_absent_columns().set(column_index);

@@ -43,8 +43,9 @@ class RowBuffer {
   MutableBytes get_fragment(uint32_t column_index) const {
     return {&buffer_[size_t{column_index} * fragment_bytes_], fragment_bytes_};
   }
-  // Computes a page without the `excluded` columns, which include its own and the absent ones.
-  void reconstruct_page(uint32_t column_index, uint32_t row_index, ColumnSet excluded,
+  // Fills `output` from `row_index` on, without the `excluded` columns, which include its own and
+  // the absent ones.
+  void reconstruct_rows(uint32_t column_index, uint32_t row_index, ColumnSet excluded,
                         MutableBytes output) const;
   // Tries each combination of the present columns. Returns whether the destination of `read` has
   // its checksum afterwards.
