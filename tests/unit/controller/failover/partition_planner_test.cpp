@@ -106,6 +106,24 @@ TEST_F(PartitionPlan, NeitherADeletionNorACreationChangesAnExtent) {
             (std::vector<FamilyId>{5, 9}));
 }
 
+// A volume's marker can be raised before the partition's, so the root search needs both.
+TEST_F(PartitionPlan, AnAssignmentHasTheMarkersOfThePartitionAndOfItsVolumes) {
+  constexpr Lsn initial_lsn = 100;
+  ArrayState state = model_.get_state();
+  state.partitions.at(first_partition_id).reservation.marker = 7;
+  state.volumes.at(1).reservation.marker = initial_lsn;
+  state.volumes.at(5).reservation.marker = initial_lsn + 1;
+
+  const PartitionAssignment assignment =
+      make_partition_assignments(state, model_.get_node(Slot::a).boot_id, initial_lsn).front();
+
+  EXPECT_EQ(assignment.root_marker, 7);
+  ASSERT_EQ(assignment.volume_checkpoints.size(), 1);
+  EXPECT_EQ(assignment.volume_checkpoints[0].volume_id, 5);
+  EXPECT_EQ(assignment.volume_checkpoints[0].epoch, state.volumes.at(5).reservation.epoch);
+  EXPECT_EQ(assignment.volume_checkpoints[0].lsn, initial_lsn + 1);
+}
+
 class RegionPlan : public PartitionPlan {
  protected:
   PartitionAssignment get_assignment(Slot slot) {
