@@ -21,6 +21,7 @@ A new holder chose the highest root on all but two devices, and the partition's 
 
 Only three things act on a root: the journal writes to the segments that it names, the allocator reuses the segments that it releases, and a checkpoint frees cache records.
 The first two wait for the partition's marker. A checkpoint raises its volumes' markers, which exclude the earlier roots by themselves, so it waits no longer than before.
+That holds only if no such marker [arrives after the takeover](../bugs/late-volume-marker.md).
 Any root that reaches all markers is then correct, and the search takes the first. It lost its quorum, both timeouts and the drives' incarnations, and shrank from 184 lines to 107.
 
 This departs from the letter of "choose the highest": a higher root that no marker records may be ignored, since nothing has acted on it.

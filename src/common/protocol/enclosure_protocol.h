@@ -95,6 +95,8 @@ struct CommandHeader {
   bool is_write() const { return opcode == Opcode::write || opcode == Opcode::write_fua; }
   bool has_range() const { return opcode <= Opcode::deallocate || opcode == Opcode::find_data; }
   DriveRange get_range() const { return {drive_index, offset_bytes, length_bytes}; }
+  // Of advance_marker, which has no range. See DriveClient::advance_marker.
+  VolumeId get_partition_id() const { return drive_index; }
 };
 
 struct CompletionHeader {

@@ -273,8 +273,9 @@ void DriveClient::confirm_epoch(const DriveCommand& command) {
   queue_->submit_command(Opcode::confirm_epoch, command);
 }
 
-void DriveClient::advance_marker(const DriveCommand& command, uint64_t marker) {
-  queue_->submit_command(Opcode::advance_marker, command, {}, marker);
+void DriveClient::advance_marker(const DriveCommand& command, uint64_t marker,
+                                 VolumeId partition_id) {
+  queue_->submit_command(Opcode::advance_marker, command, {.drive_index = partition_id}, marker);
 }
 
 }  // namespace dyad

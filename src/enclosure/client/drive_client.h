@@ -72,7 +72,9 @@ class DriveClient {
   // Succeeds if the epoch is current, without touching a drive.
   void confirm_epoch(const DriveCommand& command);
   // Durably raises the reservation's marker. Concurrent updates share one sync.
-  void advance_marker(const DriveCommand& command, uint64_t marker);
+  // Unless `partition_id` is 0, the command is also fenced once that reservation has another
+  // holder.
+  void advance_marker(const DriveCommand& command, uint64_t marker, VolumeId partition_id = 0);
 
  private:
   class CommandQueue;

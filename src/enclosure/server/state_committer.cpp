@@ -161,6 +161,13 @@ DriveStatus StateCommitter::add_marker(const CommandHeader& command, StateUpdate
   if (entry == state_.table.reservations.end() || entry->second.epoch != command.epoch) {
     return DriveStatus::fenced;
   }
+  if (const VolumeId partition_id = command.get_partition_id(); partition_id != 0) {
+    const auto partition = state_.table.reservations.find(partition_id);
+    if (partition == state_.table.reservations.end() ||
+        partition->second.holder_boot_id != entry->second.holder_boot_id) {
+      return DriveStatus::fenced;
+    }
+  }
   uint64_t& marker =
       update.markers.try_emplace(command.volume_id, entry->second.marker).first->second;
   marker = std::max(marker, command.marker);

@@ -244,6 +244,45 @@ TEST(OfflineVolume, IsRecoveredByADrainedController) {
   EXPECT_OK(array.poll_until([&] { return scenario.are_all_volumes_on(Slot::b); }, 2s));
 }
 
+// Volumes 1 and 3 share a partition of a, and only a's cache has a record of volume 1. The markers
+// of its checkpoint are delayed, so b takes the partition without volume 1. Two drives lose that
+// checkpoint's root, so b continues from the previous one.
+TEST(OfflineVolume, GetsNoLateMarkerAfterItsPartitionHasMoved) {
+  constexpr uint32_t root_copy_count = max_parity_count + 1;
+  ArrayOptions options = make_store_options(256 * kib);
+  options.volumes.emplace_back();
+  SlowDestageScenario scenario(options);
+  SimulatedArray& array = scenario.array;
+  EnclosureNode& enclosure = array.get_enclosure();
+  ASSERT_OK_AND_ASSIGN(const history::WriteId expected_contents, array.write_block({}));
+  const Extent extent = to_extent(array.get_stored_config().store().partitions(0).root_extent());
+  uint32_t copy_count = 0;
+  enclosure.set_write_fault_selector([&](const DriveRange& range) {
+    const bool is_root = range.offset_bytes - extent.offset_bytes < extent.length_bytes;
+    if (is_root && ++copy_count == root_copy_count) {
+      array.impair_link(Link::enclosure_a, {.delay = 450ms}, {});
+    }
+    return WriteFault{.kind = is_root && copy_count < root_copy_count ? WriteFault::lost
+                                                                      : WriteFault::none};
+  });
+  enclosure.get_storage_faults().failing_extent = {0, simulated_drive_bytes};
+  scenario.b.replace_with_spare();
+  array.cut_link(Link::mirror);
+  scenario.b.start();
+  ASSERT_OK(array.run_for(500ms));
+  enclosure.get_storage_faults() = {.extra_deallocation_delay = 1us};  // No pause limit.
+  ASSERT_OK(array.wait_until([&] { return array.get_owner(first_partition_id) == Slot::b; }, 5s));
+  ASSERT_EQ(array.get_owner(1), Slot::a);
+  const Lsn checkpoint_lsn = array.get_reservation(1).marker;
+
+  ASSERT_OK(array.run_for(1s));
+
+  enclosure.set_write_fault_selector(nullptr);
+  EXPECT_EQ(array.get_reservation(1).marker, checkpoint_lsn);
+  array.heal();
+  scenario.expect_contents({}, expected_contents);
+}
+
 // The sector's page cannot be read, so the checkpoint cannot pass the records after it.
 TEST_F(StoreScenario, RewritesStalledRecordsToTheJournalWhenABatteryFails) {
   ASSERT_OK(write_blocks(2));

@@ -100,8 +100,8 @@ void DrivePort::confirm_epoch(uint64_t tag) {
   queue_.client_->confirm_epoch(register_command({.tag = tag}));
 }
 
-void DrivePort::persist_checkpoint(Lsn checkpoint_lsn, uint64_t tag) {
-  queue_.client_->advance_marker(register_command({.tag = tag}), checkpoint_lsn);
+void DrivePort::persist_checkpoint(Lsn checkpoint_lsn, uint64_t tag, VolumeId partition_id) {
+  queue_.client_->advance_marker(register_command({.tag = tag}), checkpoint_lsn, partition_id);
 }
 
 DriveCommand DrivePort::register_command(DriveQueue::Command command) {

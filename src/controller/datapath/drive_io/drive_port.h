@@ -79,7 +79,8 @@ class DrivePort {
   bool can_find_holes() const { return get_space().total_bytes != 0; }
   void flush(uint64_t tag);
   void confirm_epoch(uint64_t tag);
-  void persist_checkpoint(Lsn checkpoint_lsn, uint64_t tag);
+  // See DriveClient::advance_marker for `partition_id`.
+  void persist_checkpoint(Lsn checkpoint_lsn, uint64_t tag, VolumeId partition_id = 0);
 
  private:
   FileSystemSpace get_space() const;

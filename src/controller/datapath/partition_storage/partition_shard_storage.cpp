@@ -161,8 +161,8 @@ std::unique_ptr<VolumeStorage> PartitionShardStorage::open_volume(
                         [](const auto& candidate) { return candidate->store.get_assignment().id; });
   CHECK(partition != partitions_.end());
   // A checkpoint frees the cache, so its marker must not queue behind the next stripes.
-  auto marker =
-      std::make_unique<EnclosureVolumeMarker>(resources_.foreground_drives, assignment.target);
+  auto marker = std::make_unique<EnclosureVolumeMarker>(
+      resources_.foreground_drives, assignment.target, assignment.store->partition_id);
   return (*partition)
       ->store.open_volume(log, assignment, std::move(marker), std::move(on_progress));
 }

@@ -16,18 +16,20 @@ class VolumeMarker {
   virtual bool start_write(Lsn checkpoint_lsn, Callback<void(bool)> on_end) = 0;
 };
 
+// A volume that is left offline keeps its epoch when its partition moves. So the write also names
+// the partition, whose next holder may continue from a root that lacks this checkpoint (rule S6).
 class EnclosureVolumeMarker final : public VolumeMarker, private DriveCompletionHandler {
  public:
   // `target` has the volume's ID and epoch, and outlives this object.
-  EnclosureVolumeMarker(DriveQueue& queue, const DriveTarget& target)
-      : port_(queue, target, *this) {}
+  EnclosureVolumeMarker(DriveQueue& queue, const DriveTarget& target, VolumeId partition_id)
+      : port_(queue, target, *this), partition_id_(partition_id) {}
 
   bool start_write(Lsn checkpoint_lsn, Callback<void(bool)> on_end) override {
     if (!port_.can_submit(1)) {
       return false;
     }
     on_end_ = std::move(on_end);
-    port_.persist_checkpoint(checkpoint_lsn, 0);
+    port_.persist_checkpoint(checkpoint_lsn, 0, partition_id_);
     return true;
   }
 
@@ -37,6 +39,7 @@ class EnclosureVolumeMarker final : public VolumeMarker, private DriveCompletion
   }
 
   DrivePort port_;
+  const VolumeId partition_id_;
   Callback<void(bool)> on_end_;
 };
 
