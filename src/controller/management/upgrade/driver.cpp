@@ -21,6 +21,8 @@ constexpr Duration load_window = 5s;
 constexpr Duration lowering_timeout = 2s;
 constexpr Duration min_announcement_delay = 1s;
 constexpr Duration max_announcement_delay = 5min;
+// A flood can keep the cache full for any time.
+constexpr Duration cache_drain_timeout = 2s;
 
 bool is_same_state(const State& first, const State& second) {
   return first.SerializeAsString() == second.SerializeAsString();
@@ -156,12 +158,13 @@ Duration Driver::get_poll_interval(const State& state) const {
 
 ExpiredTimeouts Driver::get_expired_timeouts(const State& state) const {
   if (!is_same_state(state, polled_state_)) {
-    return {.defers_announcement = true};
+    return {.defers_announcement = true, .defers_evacuation = true};
   }
   return {.trial = state_age_ >= options_.trial_duration,
           .join = join_stall_time_ >= options_.join_timeout,
           .lowering = lowering_stall_time_ >= lowering_timeout,
-          .defers_announcement = state_age_ < announcement_delay_};
+          .defers_announcement = state_age_ < announcement_delay_,
+          .defers_evacuation = state_age_ < cache_drain_timeout};
 }
 
 void Driver::prepare_format_level(const ArrayView& view) {

@@ -222,6 +222,14 @@ bool withdraw_lower_level(const ArrayView& view, ExpiredTimeouts expired, State&
   return true;
 }
 
+// Destage frees nothing while volumes move, so writes need free frames for that long.
+bool is_cache_full(const ArrayView& view) {
+  constexpr uint64_t max_dirty_percent = 95;
+  return 100 * (get_controller(view, Slot::a).report.dirty_bytes() +
+                get_controller(view, Slot::b).report.dirty_bytes()) >
+         max_dirty_percent * view.config->cache_bytes();
+}
+
 }  // namespace
 
 std::optional<Transition> find_transition(const ArrayView& view, ExpiredTimeouts expired) {
@@ -240,7 +248,8 @@ std::optional<Transition> find_transition(const ArrayView& view, ExpiredTimeouts
       withdraw_lower_level(view, expired, state)) {
     return transition;
   }
-  if (state.paused()) {
+  if (state.paused() ||
+      (state.step() == State::PRECHECK && expired.defers_evacuation && is_cache_full(view))) {
     return std::nullopt;
   }
   if (state.step() == State::IDLE && needs_convergence(view, state)) {

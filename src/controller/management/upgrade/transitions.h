@@ -22,6 +22,8 @@ struct ExpiredTimeouts {
   bool lowering = false;  // The level has not fallen although is_lowering_due.
   // The delay after a withdrawn announcement has not expired.
   bool defers_announcement = false;
+  // PRECHECK may still wait for a full cache to drain.
+  bool defers_evacuation = false;
 };
 
 struct Transition {

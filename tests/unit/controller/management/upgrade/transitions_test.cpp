@@ -97,6 +97,18 @@ TEST_F(TransitionsTest, LeavesUnknownStepToNewerFirmwareWhileThatRuns) {
   EXPECT_EQ(find_next_step(Slot::a), State::STAGE);
 }
 
+TEST_F(TransitionsTest, PrecheckWaitsForAFullCacheUntilItsTimeout) {
+  state_.set_step(State::PRECHECK);
+  state_.clear_evacuated_slot();
+  config_->set_cache_bytes(100 * mib);
+  get_report(Slot::a).set_dirty_bytes(48 * mib);
+  get_report(Slot::b).set_dirty_bytes(48 * mib);
+  EXPECT_FALSE(find_transition(view_, {.defers_evacuation = true}));
+  EXPECT_EQ(find_next_step(Slot::a), State::EVACUATE);
+  get_report(Slot::b).set_dirty_bytes(46 * mib);
+  EXPECT_TRUE(find_transition(view_, {.defers_evacuation = true}));
+}
+
 TEST_F(TransitionsTest, OwnerThatCannotMirrorRestartsOnlyWithAllDataJournaled) {
   state_.set_step(State::PRECHECK);
   view_.volumes[1].owner = Slot::a;
