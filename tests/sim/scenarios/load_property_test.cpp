@@ -266,6 +266,36 @@ TEST_P(OverloadProperty, CoresStayNearTheirPeakAtThreeTimesThat) {
   expect_rate_near_peak(draw_overload(), 1500ms);
 }
 
+using CollectionProperty = LoadProperty;
+
+// The volumes fill most of the pool, so each write also costs the collector's moves.
+TEST_P(CollectionProperty, SmallWritesDoNotWaitForSpaceThatBulkWritesUse) {
+  options_.shard_count = 1;
+  options_.cache_bytes = 16 * mib;
+  options_.volumes.assign(load_volume_ids.size(), {.size_bytes = 12 * mib});
+  options_.store.drive_bytes = 9 * mib;
+  options_.store.geometry->unit_bytes = 64 * kib;
+  options_.store.geometry->region_unit_count = 4;
+  LoadScenario& scenario = create_scenario();
+  scenario.bulk_loads.emplace_back(
+      scenario.array, small_host_count,
+      LoadSpec{.volume_ids = load_volume_ids, .length_bytes = 64 * kib, .max_depth = 8});
+  ASSERT_OK(scenario.array.run_for(12s));
+  const bool is_journaled = !scenario.has_batteries();
+  start_small_loads(20, is_journaled);
+  const Duration start_time = scenario.get_time();
+  ASSERT_OK(scenario.array.run_for(5s));
+  expect_at_most("small_ms", find_longest_wait(scenario.small_loads, start_time), max_small_wait);
+  // A round of the collector frees its segments all at once, and takes up to half of that.
+  expect_at_most("large_ms", find_longest_wait(scenario.bulk_loads, start_time),
+                 2 * max_large_wait);
+  const double percent =
+      scenario.measure_drive_load(scenario.small_loads, start_time, is_journaled) +
+      scenario.measure_drive_load(scenario.bulk_loads, start_time, is_journaled);
+  expect_at_least("drive_percent", percent, 45);
+  EXPECT_TRUE(is_journaled || percent < 70) << "the collector has not been the limit";
+}
+
 std::string name_parameters(const testing::TestParamInfo<LoadProperty::ParamType>& info) {
   return std::to_string(std::get<1>(info.param));
 }
@@ -278,6 +308,8 @@ INSTANTIATE_TEST_SUITE_P(Store, LoadProperty,
                          list_parameters(store_format_level, store_event_count), name_parameters);
 INSTANTIATE_TEST_SUITE_P(Home, LoadProperty,
                          list_parameters(offered_format_level, home_event_count), name_parameters);
+INSTANTIATE_TEST_SUITE_P(Store, CollectionProperty, list_parameters(store_format_level, 2),
+                         name_parameters);
 INSTANTIATE_TEST_SUITE_P(Store, OverloadProperty, list_parameters(store_format_level, 4),
                          name_parameters);
 INSTANTIATE_TEST_SUITE_P(Home, OverloadProperty, list_parameters(offered_format_level, 2),

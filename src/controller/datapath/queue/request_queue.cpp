@@ -64,9 +64,9 @@ RequestQueue::Selection RequestQueue::select_class(RequestClassMask classes, boo
     const IoRequest& request = *lane.requests.front();
     const TimePoint first_time = request.progress.first_arrival_time;
     const RequestClass ranked_class = is_limited ? get_base_class(request) : get_class(request);
-    const Duration priority =
-        resources_.compute_priority(ranked_class, request.host_id, now - first_time,
-                                    std::max(lane.service_time, first_time) - first_time);
+    const Duration priority = resources_.compute_priority(
+        ranked_class, request.host_id, get_cost_bytes(request), now - first_time,
+        std::max(lane.service_time, first_time) - first_time);
     if (priority > best.priority) {
       best = {get_class(request), priority};
     }

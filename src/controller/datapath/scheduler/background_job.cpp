@@ -20,6 +20,8 @@ void BackgroundJob::refill_bucket(TimePoint now) {
   bucket_.refill(static_cast<double>(remaining_cost_) / Seconds(deadline_ - now).count(), now);
 }
 
+bool BackgroundJob::must_yield() const { return !is_awaited_ && jobs_.is_contended(); }
+
 Duration BackgroundJob::get_delay(TimePoint now) {
   request_time_ = now;
   if (now >= deadline_) {
@@ -29,7 +31,7 @@ Duration BackgroundJob::get_delay(TimePoint now) {
   share_bucket_.refill(share_ * jobs_.drive_rate_.get_bytes_per_second() /
                            std::max<double>(jobs_.sharing_jobs_.get_total(), 1),
                        now);
-  if (!jobs_.are_hosts_waiting()) {
+  if (!must_yield()) {
     bucket_.cancel_debt();
     share_bucket_.cancel_debt();
   }

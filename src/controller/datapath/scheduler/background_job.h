@@ -1,9 +1,9 @@
 // The entry point for work that no host waits for: destage, and collection, merges, rebuild, scrub
 // and conversion.
 //
-// A job may take any rate while no host request waits. Otherwise it takes the rate that meets its
-// deadline, or its share of the drives' work if that is more. If it falls behind its deadline's
-// rate it is late, and large writes yield to it. Small requests never do.
+// A job may take any rate while no host request waits and no job is late. Otherwise it takes the
+// rate that meets its deadline, or its share of the drives' work if that is more. If it falls
+// behind its deadline's rate it is late, and large writes yield to it. Small requests never do.
 //
 //   BackgroundJob job(shard.resources.get_background_jobs());
 //   job.set_goal(remaining_cost, deadline);
@@ -41,10 +41,13 @@ class BackgroundJob {
   // The fraction of the controller's drive work that it may take while hosts wait. The jobs that
   // use their shares divide it, so it need not know how many partitions run one.
   void set_share(double fraction) { share_ = fraction; }
+  // While other work waits for the job, it takes any rate, but is not late.
+  void set_awaited(bool is_awaited) { is_awaited_ = is_awaited; }
   // Returns 0 if a step may start. Otherwise ask again after that long.
   Duration get_delay(TimePoint now);
   void charge_step(uint64_t cost);
   bool is_late(TimePoint now);
+  bool must_yield() const;
 
  private:
   friend class BackgroundJobs;
@@ -56,6 +59,7 @@ class BackgroundJob {
   TimePoint deadline_ = TimePoint::max();
   TokenBucket bucket_;
   double share_ = 0;
+  bool is_awaited_ = false;
   TokenBucket share_bucket_;
   TimePoint request_time_ = TimePoint::min();  // Of the last call of get_delay.
 };
@@ -74,7 +78,7 @@ class BackgroundJobs {
   bool tick(bool are_hosts_waiting, uint64_t drive_cost, Duration elapsed, TimePoint now);
   // These two cover all shards.
   bool has_late_job() const { return late_jobs_.get_total() > 0; }
-  bool are_hosts_waiting() const { return busy_.get_total() > 0; }
+  bool is_contended() const { return busy_.get_total() > 0 || has_late_job(); }
 
  private:
   friend class BackgroundJob;

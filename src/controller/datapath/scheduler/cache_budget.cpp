@@ -15,8 +15,8 @@ constexpr double stalled_volume_fraction = 0.25;
 constexpr Duration release_smoothing_time = 10ms;
 // Destage frees no frame of a batch before its end.
 constexpr Duration max_batch_duration = 100ms;
-// A claim outlasts a retry, which may have to pass the partner's queue.
-constexpr Duration claim_retention = 150ms;
+// A claim outlasts a retry, which may wait at the partner for another write's 150 ms.
+constexpr Duration claim_retention = 200ms;
 
 constexpr uint64_t large_request_frame_count = large_request_bytes / page_bytes;
 

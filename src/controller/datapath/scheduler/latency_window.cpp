@@ -39,10 +39,10 @@ void LatencyWindow::complete_request(uint64_t byte_count, uint64_t start_bytes, 
   }
 }
 
-void LatencyWindow::restart() {
+void LatencyWindow::restart(uint64_t size_bytes) {
   base_latency_ = Duration::max();
   last_latency_ = {};
-  size_bytes_ = settings_.initial_bytes;
+  size_bytes_ = std::clamp(size_bytes, settings_.initial_bytes, max_window_bytes);
 }
 
 }  // namespace dyad

@@ -53,8 +53,9 @@ class LatencyWindow {
   void adopt_base_latency(const LatencyWindow& other) {
     base_latency_ = std::min(base_latency_, other.base_latency_);
   }
-  // Forgets what it has measured.
-  void restart();
+  // Forgets what it has measured. Its size is then the initial one, or `size_bytes` if that is
+  // more.
+  void restart(uint64_t size_bytes = 0);
 
  private:
   Settings settings_;

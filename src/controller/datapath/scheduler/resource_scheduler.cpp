@@ -19,10 +19,16 @@ constexpr size_t contended_queue_length = 8;
 // Beyond that, volumes take turns, so that one deep queue does not set the wait of all others.
 constexpr Duration max_backlog_priority = 150ms;
 
-// A small write that has waited this long is part of a backlog.
+// A small write that has waited this long is part of a backlog, and so is a small read that has
+// been in flight for this long. A read that takes over small_request_retention waits for a faulty
+// drive.
 constexpr Duration small_backlog_wait = 25ms;
-// A bulk request that yields still gets (priority / full_share_priority)^2 of the spare rate, up to
-// its class's maximum. At least min_spare_fraction of the rate that precedes it counts as spare.
+constexpr Duration small_backlog_read_latency = 10ms;
+// Large requests wait up to this priority for a backlog, or for space on the drives.
+constexpr Duration max_deferred_priority = 400ms;
+// A bulk write that waits for the cache still gets (priority / full_share_priority)^2 of the spare
+// rate, up to its class's maximum. At least min_spare_fraction of the rate that precedes it counts
+// as spare.
 constexpr Duration full_share_priority = 600ms;
 constexpr double max_large_share = 0.75;
 constexpr double max_excess_share = 0.25;
@@ -39,6 +45,8 @@ constexpr LatencyWindow::Settings small_link_settings{10ms, 32 * kib, 512 * kib,
 constexpr LatencyWindow::Settings large_link_settings{500us, 128 * kib, 128 * kib};
 constexpr LatencyWindow::Settings small_drive_settings{60ms, 16 * kib, 64 * kib, true};
 constexpr LatencyWindow::Settings large_drive_settings{2ms, 64 * kib, 64 * kib};
+// Of the controller's destage, for each shard.
+constexpr Duration first_window_duration = 10ms;
 
 bool is_limited(const Demand& demand) {
   return demand.limiter != nullptr && contains_class(limited_classes, demand.request_class);
@@ -60,6 +68,7 @@ ResourceScheduler::ResourceScheduler(SchedulerTotals& totals, uint64_t frame_cou
       small_shares_(max_small_lead_bytes),
       large_shares_(max_large_lead_bytes),
       read_window_(large_link_settings),
+      read_probe_(large_link_settings),
       link_windows_{LatencyWindow(small_link_settings), LatencyWindow(large_link_settings)},
       drive_windows_{LatencyWindow(small_drive_settings), LatencyWindow(large_drive_settings)},
       large_pacer_(totals.large_request_weight),
@@ -67,7 +76,6 @@ ResourceScheduler::ResourceScheduler(SchedulerTotals& totals, uint64_t frame_cou
       written_(totals.written_bytes),
       released_(totals.released_bytes),
       small_writes_(totals.small_write_bytes),
-      excess_writes_(totals.excess_write_bytes),
       small_backlogs_(totals.small_backlog_count),
       background_(totals) {}
 
@@ -81,17 +89,23 @@ bool ResourceScheduler::tick(const SchedulerSample& sample, TimePoint now) {
   destage_bytes_per_second_ =
       std::max(written_.get_bytes_per_second(), released_.get_bytes_per_second());
   small_writes_.publish_count(small_write_bytes_, elapsed);
-  excess_writes_.publish_count(excess_write_bytes_, elapsed);
-  small_backlogs_.publish_flag(sample.small_write_wait + drive_windows_[0].get_queueing_time() >=
-                               small_backlog_wait);
+  const Duration read_latency =
+      read_probe_.get_in_flight_bytes() > 0 ? now - read_probe_time_ : 0ms;
+  small_backlogs_.publish_flag(
+      sample.small_write_wait + drive_windows_[0].get_queueing_time() >= small_backlog_wait ||
+      (read_latency >= small_backlog_read_latency && read_latency < small_request_retention));
   drive_windows_[1].adopt_base_latency(drive_windows_[0]);
-  if (!sample.is_journaling) {  // The next takeover starts with a low rate.
-    std::ranges::for_each(drive_windows_, &LatencyWindow::restart);
+  if (!sample.is_journaling) {  // The next takeover starts with a rate that the drives have shown.
+    drive_windows_[0].restart(static_cast<uint64_t>(written_.get_bytes_per_second() *
+                                                    Seconds(first_window_duration).count()));
+    drive_windows_[1].restart();
   }
   bool has_published = large_pacer_.tick();
   has_published |= excess_pacer_.tick();
+  // Jobs also yield to a backlog on a core, so their shares must not be 0 while the drives idle.
   has_published |=
-      background_.tick(std::exchange(has_waited_, false), sample.drive_cost, elapsed, now);
+      background_.tick(std::exchange(has_waited_, false) || small_backlogs_.get_term() > 0,
+                       sample.drive_cost + arrived_small_bytes_, elapsed, now);
   return has_published || small_backlogs_.get_term() > 0;
 }
 
@@ -103,6 +117,7 @@ RequestClass ResourceScheduler::classify_request(RequestClass base_class, HostId
     return base_class;
   }
   protection_end_time_ = now + small_request_retention;
+  arrived_small_bytes_ += cost_bytes;
   if (base_class != small_write) {
     return base_class;
   }
@@ -116,11 +131,15 @@ RequestClass ResourceScheduler::classify_request(RequestClass base_class, HostId
 }
 
 Duration ResourceScheduler::compute_priority(RequestClass request_class, HostId host_id,
-                                             Duration age, Duration backlog_wait) const {
+                                             uint64_t cost_bytes, Duration age,
+                                             Duration backlog_wait) const {
   if (!contains_class(large_classes, request_class)) {
     return age + small_request_priority - (request_class == excess_write ? max_lead_penalty : 0ms);
   }
-  return age - backlog_wait + std::min(backlog_wait, max_backlog_priority) -
+  // The smallest large requests would otherwise get the least bandwidth for their queue depth.
+  const Duration advantage = small_request_priority * static_cast<int64_t>(large_request_bytes) /
+                             static_cast<int64_t>(cost_bytes);
+  return age - backlog_wait + std::min(backlog_wait, max_backlog_priority) + advantage -
          std::chrono::duration_cast<Duration>(large_shares_.get_lead_fraction(host_id) *
                                               max_lead_penalty);
 }
@@ -139,7 +158,9 @@ Decision ResourceScheduler::check_request(const Demand& demand) {
     }
   }
   const Decision decision = check_resources(demand);
-  has_waited_ |= decision.must_wait() && decision.reason != WaitReason::stalled_volume;
+  has_waited_ |= decision.reason == WaitReason::cache_space ||
+                 decision.reason == WaitReason::journal_space ||
+                 decision.reason == WaitReason::drives;
   return decision;
 }
 
@@ -184,11 +205,9 @@ Decision ResourceScheduler::check_window(const Demand& demand) {
 }
 
 Decision ResourceScheduler::check_precedence(const Demand& demand) {
-  if (is_large(demand) && small_backlogs_.get_total() > 0) {
-    return check_share(
-        demand, {WaitReason::small_requests},
-        get_share(demand) * min_spare_fraction *
-            (small_writes_.get_bytes_per_second() + excess_writes_.get_bytes_per_second()));
+  if (is_large(demand) && small_backlogs_.get_total() > 0 &&
+      demand.priority < max_deferred_priority) {
+    return {WaitReason::small_requests, max_decision_delay};
   }
   if (const Decision decision = cache_.check_zone(demand); decision.must_wait()) {
     return check_share(demand, decision, get_share(demand) * get_spare_rate());
@@ -196,8 +215,9 @@ Decision ResourceScheduler::check_precedence(const Demand& demand) {
   if (demand.request_class != large_write) {
     return {};
   }
-  if (demand.get_counted_wait() < compute_required_wait(large_write, demand.drive_headroom)) {
-    return check_share(demand, {WaitReason::journal_space}, get_share(demand) * get_spare_rate());
+  if (demand.get_counted_wait() <
+      std::min(compute_required_wait(large_write, demand.drive_headroom), max_deferred_priority)) {
+    return {WaitReason::journal_space, max_decision_delay};
   }
   if (demand.is_volume_journaling && background_.has_late_job() &&
       demand.priority < max_yielding_priority) {
@@ -236,10 +256,7 @@ void ResourceScheduler::charge_request(const Demand& demand, uint64_t deferred_b
   if (contains_class(write_classes, demand.request_class)) {
     cache_.charge_write(demand);
   }
-  if (contains_class(small_write_classes, demand.request_class)) {
-    (demand.request_class == small_write ? small_write_bytes_ : excess_write_bytes_) +=
-        demand.byte_count;
-  }
+  small_write_bytes_ += demand.request_class == small_write ? demand.byte_count : 0;
   if (charged_pacer_ != nullptr) {
     charged_pacer_->charge_request(demand.byte_count);
   }
@@ -249,6 +266,14 @@ void ResourceScheduler::charge_refusal(const Demand& demand) {
   if (is_limited(demand)) {
     demand.limiter->charge_request(0);
   }
+}
+
+LatencyWindow* ResourceScheduler::begin_read_probe(TimePoint now) {
+  if (read_probe_.get_in_flight_bytes() > 0) {
+    return nullptr;
+  }
+  read_probe_time_ = now;
+  return &read_probe_;
 }
 
 LatencyWindow* ResourceScheduler::find_window(const Demand& demand) {

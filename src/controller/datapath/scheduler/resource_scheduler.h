@@ -13,8 +13,8 @@
 //
 // Invariants:
 // - No request loses precedence because it has waited.
-// - A bulk request that must yield still gets a share of the rate of the work that precedes it,
-//   which grows with its priority. So no class starves.
+// - A bulk request yields only up to some priority, or keeps a share of destage's rate that grows
+//   with its priority. So no class starves.
 // - A large write needs and is charged all resources for its first slice. The others need only the
 //   window.
 #pragma once
@@ -51,8 +51,8 @@ class ResourceScheduler {
                                 size_t queued_write_count, TimePoint now);
   // For a request that its host first sent `age` ago, and that has spent `backlog_wait` of that
   // behind requests of its volume and class. The highest priority goes first.
-  Duration compute_priority(RequestClass request_class, HostId host_id, Duration age,
-                            Duration backlog_wait) const;
+  Duration compute_priority(RequestClass request_class, HostId host_id, uint64_t cost_bytes,
+                            Duration age, Duration backlog_wait) const;
 
   // Begins a round of decisions. The functions below use its arguments.
   void begin_round(uint64_t free_frame_count, TimePoint now);
@@ -65,7 +65,14 @@ class ResourceScheduler {
   static void charge_refusal(const Demand& demand);
   // Returns the window that the request occupies while it is in flight, or null.
   LatencyWindow* find_window(const Demand& demand);
+  // One small read at a time occupies the result, which shows whether they are slow. It may be
+  // null.
+  LatencyWindow* begin_read_probe(TimePoint now);
 
+  // Of the last large write.
+  Duration get_commit_latency(bool is_journaling) const {
+    return (is_journaling ? drive_windows_ : link_windows_)[1].get_last_latency();
+  }
   const CacheBudget& get_cache() const { return cache_; }
   double get_destage_bytes_per_second() const { return destage_bytes_per_second_; }
   BackgroundJobs& get_background_jobs() { return background_; }
@@ -90,13 +97,15 @@ class ResourceScheduler {
   TimePoint tick_time_;
   uint64_t round_large_bytes_ = 0;
   SharedPacer* charged_pacer_ = nullptr;  // Of the request that was checked last.
-  bool has_waited_ = false;               // For a shared resource, since the last tick.
+  bool has_waited_ = false;               // For the drives, since the last tick.
 
   HostShares small_shares_;
   HostShares large_shares_;
   TimePoint protection_end_time_ = TimePoint::min();
   TimePoint contention_end_time_ = TimePoint::min();
   LatencyWindow read_window_;
+  LatencyWindow read_probe_;  // It limits nothing.
+  TimePoint read_probe_time_;
   WriteWindows link_windows_;
   WriteWindows drive_windows_;
   SharedPacer large_pacer_;
@@ -105,9 +114,8 @@ class ResourceScheduler {
   SharedRate released_;
   double destage_bytes_per_second_ = 0;
   uint64_t small_write_bytes_ = 0;
-  uint64_t excess_write_bytes_ = 0;
+  uint64_t arrived_small_bytes_ = 0;
   SharedRate small_writes_;
-  SharedRate excess_writes_;
   SharedSum small_backlogs_;
   BackgroundJobs background_;
   BackgroundJob destage_job_{background_};

@@ -16,7 +16,6 @@ struct SchedulerTotals {
   Sum written_bytes = 0;
   Sum released_bytes = 0;
   Sum small_write_bytes = 0;
-  Sum excess_write_bytes = 0;
   Sum drive_cost = 0;
   Sum large_request_weight = 0;
   Sum excess_write_weight = 0;

@@ -6,17 +6,8 @@
 namespace dyad {
 namespace {
 
-// Each window of slices waits for the commit of the previous one. If commits wait for slow drives,
-// their sum would exceed a host's I/O timeout in every attempt. So the rest then starts at once.
-constexpr Duration max_journaled_slicing_duration = 25ms;
-
 // A hot block would otherwise hold up its whole volume for a round trip to the drives.
 constexpr size_t max_passed_write_count = 32;
-
-bool is_slicing_late(const IoRequest& request, TimePoint now) {
-  return has_started_slices(request) &&
-         now - request.progress.admission_time >= max_journaled_slicing_duration;
-}
 
 }  // namespace
 
@@ -67,6 +58,9 @@ void RequestScheduler::start_small_reads(Volume& volume) {
     if (VolumeOwner* owner = volume.get_owner()) {
       IoRequest& request = volume.get_queue().take_first(RequestClass::small_read);
       round_.started_bytes += get_cost_bytes(request);
+      if (LatencyWindow* probe = shard_.resources.begin_read_probe(round_.time)) {
+        enter_window(request, *probe, round_.time);
+      }
       owner->start_read(request);
     } else if (forward_request(volume, RequestClass::small_read) != 0) {
       return;
@@ -125,9 +119,12 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
       .age = round_.time - request.progress.first_arrival_time,
       .priority = selection.priority,
       .has_started_slices = has_started,
-      // A handover waits for the rest of a write that has started.
-      .must_finish = is_about_to_expire(request, round_.time) || !owner.is_accepting_requests() ||
-                     (owner.is_journaling() && is_slicing_late(request, round_.time)),
+      // A handover waits for the rest of a write that has started, and its host for two more
+      // commits.
+      .must_finish =
+          !owner.is_accepting_requests() ||
+          is_about_to_expire(request, round_.time + 2 * shard_.resources.get_commit_latency(
+                                                            owner.is_journaling())),
       .volume_record_count = volume.get_log().get_record_count(),
       .has_volume_writes_in_flight = owner.has_writes_in_flight(),
       .is_volume_journaling = owner.is_journaling(),

@@ -11,6 +11,10 @@ namespace {
 
 // A takeover repeats at most this many steps of the merges, even if nobody else commits a root.
 constexpr uint64_t root_interval_step_count = 16;
+// Of the controller's drive work, while hosts wait.
+constexpr double merge_share = 0.1;
+// From here on the merges take what they need, so that no flush waits for them.
+constexpr size_t max_relaxed_run_count = max_run_count * 2 / 3;
 
 std::vector<SummaryEntry> sort_map_pages(std::span<const SummaryEntry> summary) {
   std::vector<SummaryEntry> pages;
@@ -24,6 +28,7 @@ std::vector<SummaryEntry> sort_map_pages(std::span<const SummaryEntry> summary) 
 }  // namespace
 
 void MapWriter::start_merges() {
+  merge_job_.set_share(merge_share);
   schedule_merges();
   tasks_.spawn(run_merges());
 }
@@ -91,6 +96,11 @@ Task<> MapWriter::finish_merges() {
 Task<> MapWriter::run_merges() {
   for (;;) {
     co_await condition_.wait_until([this] { return !list_merges(levels_.runs).empty(); });
+    const uint64_t leaf_count = std::min<uint64_t>(
+        context_.settings.step_leaf_count, estimate_merge_debt_bytes(levels_.runs) / page_bytes);
+    // A step reads each leaf with a command, and writes it in a stripe.
+    const PacedStep step =
+        co_await merge_job_.begin_step(compute_drive_cost(leaf_count, 2 * leaf_count * page_bytes));
     co_await run_merge_step();
     if (++context_.counters.merge_step_count % root_interval_step_count == 0) {
       co_await context_.root.commit_root();
@@ -180,6 +190,8 @@ Task<> MapWriter::run_relocation_step(std::span<const SummaryEntry> pages) {
 
 void MapWriter::schedule_merges() {
   begin_due_merges(levels_.runs, context_.settings);
+  merge_job_.set_awaited(levels_.runs.size() > max_relaxed_run_count ||
+                         std::ranges::any_of(levels_.runs, &MapRun::must_reach_base));
   condition_.notify();
 }
 

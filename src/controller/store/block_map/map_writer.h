@@ -8,6 +8,7 @@
 #include "controller/store/block_map/merge_policy.h"
 #include "controller/store/block_map/task_mutex.h"
 #include "controller/store/block_map/tree_edit.h"
+#include "controller/store/runtime/paced_job.h"
 
 namespace dyad {
 
@@ -40,6 +41,7 @@ class MapWriter {
   // Take merge_mutex_ first: a flush that has too many runs waits for a merge.
   TaskMutex merge_mutex_{condition_};
   TaskMutex flush_mutex_{condition_};
+  PacedJob merge_job_{context_.context};
   TaskGroup tasks_{condition_};
 };
 

@@ -22,9 +22,12 @@ Task<RoundResult> SegmentCollector::run_round(RoundLimits limits) {
   size_t relocation_count = 0;
   const Reactor& reactor = services_.context.reactor;
   const TimePoint end_time = reactor.get_time() + max_round_duration;
+  const auto has_budget = [&] {
+    return reactor.get_time() < end_time && job_.get_delay(reactor.get_time()) == Duration();
+  };
   for (size_t passed_count = 0; result.victim_count < limits.max_victim_count &&
                                 passed_count < max_passed_victim_count &&
-                                (data_victim_ids.empty() || reactor.get_time() < end_time);) {
+                                (data_victim_ids.empty() || has_budget());) {
     const std::optional<SegmentInfo> victim = co_await table_.choose_victim(limits.policy);
     if (!victim ||
         (limits.policy != VictimPolicy::evacuation &&
@@ -46,6 +49,8 @@ Task<RoundResult> SegmentCollector::run_round(RoundLimits limits) {
     }
     co_await empty_segment(*victim);
     ++result.victim_count;
+    job_.charge_step(compute_drive_cost(victim->layout.get_column_count(),
+                                        uint64_t{2} * victim->live_page_count * page_bytes));
     if (victim->stream == StreamKind::map) {
       holds.pop_back();
       table_.release_segment(id);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "controller/store/collector/block_mover.h"
+#include "controller/store/runtime/paced_job.h"
 #include "controller/store/segments/segment_store.h"
 
 namespace dyad {
@@ -38,7 +39,8 @@ class SegmentCollector {
         root_(segments.get_roots()),
         mover_(services, writer) {}
 
-  // One at a time. Ends once a root without the victims is durable.
+  // One at a time. Ends once a root without the victims is durable. It charges their moves to the
+  // job, and takes no further victim once that has used its budget.
   Task<RoundResult> run_round(RoundLimits limits);
   // It needs no space and waits for no round, so it can free a round that waits for the map.
   Task<> release_empty_map_segments();
@@ -48,6 +50,7 @@ class SegmentCollector {
     return mover_.get_moved_page_count() - round_start_count_;
   }
   CollectorStatistics get_statistics() const;
+  PacedJob& get_job() { return job_; }
 
  private:
   bool has_room_for(const SegmentInfo& victim, const RoundLimits& limits) const;
@@ -59,6 +62,7 @@ class SegmentCollector {
   SegmentTable& table_;
   RootCommitter& root_;
   BlockMover mover_;
+  PacedJob job_{services_.context};
   uint64_t round_start_count_ = 0;
   uint64_t round_count_ = 0;
   uint64_t victim_count_ = 0;

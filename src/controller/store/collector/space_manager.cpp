@@ -13,6 +13,8 @@ constexpr size_t max_round_victim_count = 64;
 // Above this, a round would rewrite over 30 pages for each that it frees.
 constexpr double max_victim_utilization = 0.97;
 constexpr uint32_t max_futile_round_count = 4;
+// Of the controller's drive work, while hosts wait and no space is short.
+constexpr double collection_share = 0.25;
 constexpr uint32_t min_map_reserve_count = 2;  // For the flush that ends a round.
 
 // The drives may be sparse files, so dead pages are collected although the pool could grow. The
@@ -46,6 +48,7 @@ SpaceManager::SpaceManager(const Parts& parts, const SpaceSettings& settings)
 
 void SpaceManager::open(bool is_takeover) {
   is_open_ = true;
+  collector_.get_job().set_share(collection_share);
   sweep_time_ = context_.reactor.get_time();
   pause_end_time_ =
       context_.reactor.get_time() + (is_takeover ? settings_.collection_pause : Duration());
@@ -78,6 +81,9 @@ void SpaceManager::update_plan() {
   parts_.journal.set_space_ample(is_space_ample());
   is_collection_due_ =
       needs_headroom() || needs_evacuation() || needs_compaction() || is_sweep_due();
+  collector_.get_job().set_awaited(
+      (needs_headroom() && (plan_.headroom_page_count < plan_.min_headroom_page_count)) ||
+      table_.is_evacuating() || get_min_fill() > default_min_fill);
   update_reserves();
   if (context_.assignment.may_grow || plan_.headroom_page_count >= plan_.min_headroom_page_count) {
     full_mark_.reset();
@@ -113,6 +119,14 @@ void SpaceManager::update_reserves() {
   if (std::exchange(reserves_, reserves) != reserves) {
     table_.set_reserves(reserves);
   }
+}
+
+double SpaceManager::get_headroom() const {
+  if (is_exhausted_ || plan_time_ >= shortage_end_time_ || !is_open_) {
+    return ample_headroom;  // The collector is not what writes wait for.
+  }
+  return static_cast<double>(admissible_count_) /
+         static_cast<double>(plan_.min_headroom_page_count);
 }
 
 WriteSpace SpaceManager::admit_with_new_plan(uint64_t record_count) {
@@ -299,6 +313,7 @@ Task<> SpaceManager::collect_for_headroom() {
 }
 
 Task<RoundResult> SpaceManager::run_paced_round(RoundLimits limits) {
+  const PacedStep step = co_await collector_.get_job().begin_step(0);
   const TimePoint start_time = context_.reactor.get_time();
   const RoundResult result = co_await collector_.run_round(limits);
   if (result.victim_count > 0) {

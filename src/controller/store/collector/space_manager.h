@@ -60,6 +60,8 @@ class SpaceManager {
   // As of the last plan, less what was admitted since. While the collector is the limit, it rises
   // at the rate at which that frees space.
   uint64_t get_admissible_page_count() const { return admissible_count_; }
+  // See BackingStore::get_headroom.
+  double get_headroom() const;
   // Returns false while the collector needs the free segments that a checkpoint would take.
   bool allows_checkpoint() const { return has_room_for_moves() || is_exhausted_; }
   CollectorStatistics get_statistics() const { return collector_.get_statistics(); }

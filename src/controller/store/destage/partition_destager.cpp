@@ -33,14 +33,15 @@ constexpr Duration nearly_full_checkpoint_interval = 20ms;
 PartitionDestager::PartitionDestager(const BlockServices& services, RootCommitter& root,
                                      PageWriter& writer, DestageScheduler& scheduler,
                                      DestageBatchPool& batch_pool, uint64_t cache_record_count,
-                                     Callbacks callbacks)
+                                     uint32_t partition_count, Callbacks callbacks)
     : services_(services),
       writer_(writer),
       scheduler_(scheduler),
       batch_pool_(batch_pool),
       cache_record_count_(cache_record_count),
       batch_page_count_(round_up(min_batch_page_count, writer.get_stripe_page_count())),
-      window_(batch_page_count_, services.context.get_geometry().data_width),
+      window_(batch_page_count_, services.context.get_geometry().data_width,
+              cache_record_count / partition_count),
       on_tick_(std::move(callbacks.on_tick)),
       checkpointer_(services_, root, sources_, std::move(callbacks.allows_checkpoint)),
       tasks_(services.context.condition) {

@@ -36,7 +36,7 @@ class PartitionDestager final : public Destager {
   // checkpoints are scaled.
   PartitionDestager(const BlockServices& services, RootCommitter& root, PageWriter& writer,
                     DestageScheduler& scheduler, DestageBatchPool& batch_pool,
-                    uint64_t cache_record_count, Callbacks callbacks);
+                    uint64_t cache_record_count, uint32_t partition_count, Callbacks callbacks);
   PartitionDestager(const PartitionDestager&) = delete;
   PartitionDestager& operator=(const PartitionDestager&) = delete;
   ~PartitionDestager() override;

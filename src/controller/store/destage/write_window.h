@@ -16,11 +16,15 @@ class WriteWindow {
   static constexpr size_t max_batch_count = 3;
   static constexpr Duration target_latency = 100ms;
 
-  // A stripe has `row_page_count` pages in each row, without parity.
-  WriteWindow(size_t max_batch_page_count, size_t row_page_count)
+  // A stripe has `row_page_count` pages in each row, without parity. `cache_page_count` is the
+  // partition's share of the cache.
+  WriteWindow(size_t max_batch_page_count, size_t row_page_count, uint64_t cache_page_count)
       : max_batch_page_count_(max_batch_page_count),
         row_page_count_(row_page_count),
-        page_count_(max_batch_page_count) {}
+        max_page_count_(std::max(
+            std::min(max_batch_count * max_batch_page_count, cache_page_count / windows_per_cache),
+            get_min_page_count())),
+        page_count_(std::min(max_batch_page_count, max_page_count_)) {}
 
   // A smaller batch fills whole rows together with its summary.
   size_t get_batch_page_count() const {
@@ -39,11 +43,13 @@ class WriteWindow {
     const size_t page_count = latency > target_latency
                                   ? std::clamp(measured_count, page_count_ / 2, page_count_)
                                   : std::clamp(measured_count, page_count_, page_count_ * 2);
-    page_count_ = std::max(std::min(page_count, max_batch_count * max_batch_page_count_),
-                           get_min_page_count());
+    page_count_ = std::clamp(page_count, get_min_page_count(), max_page_count_);
   }
 
  private:
+  // If the drives slow down, nothing is freed until the windows of all partitions have been
+  // written.
+  static constexpr size_t windows_per_cache = 6;
   // The summary takes one page of so many rows.
   static constexpr size_t min_row_count = 4;
 
@@ -51,6 +57,7 @@ class WriteWindow {
 
   const size_t max_batch_page_count_;
   const size_t row_page_count_;
+  const size_t max_page_count_;
   size_t page_count_;
 };
 

@@ -56,6 +56,7 @@ class PartitionStore::Store final : public BackingStore {
   WriteSpace admit_records(uint64_t record_count) override {
     return partition_.space_.admit_records(record_count);
   }
+  double get_headroom() const override { return partition_.space_.get_headroom(); }
   void set_destage_goal(const DestageGoal& goal) override { source_->set_goal(goal); }
   DestageHealth get_destage_health() const override {
     DestageHealth health = source_->get_health();
@@ -129,7 +130,7 @@ PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment a
       journal_(context_, segments_.get_table(), segments_.get_roots(),
                std::move(services.may_replay), settings.journal),
       destager_(services_, segments_.get_roots(), destage_writer_, services.scheduler,
-                services.batch_pool, settings.cache_record_count,
+                services.batch_pool, settings.cache_record_count, settings.partition_count,
                 {.on_tick = [this] { run_tick(); },
                  .allows_checkpoint = [this] { return space_.allows_checkpoint(); }}),
       space_(

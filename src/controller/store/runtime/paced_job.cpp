@@ -14,8 +14,7 @@ PacedStep::~PacedStep() {
 Task<PacedStep> PacedJob::begin_step(uint64_t cost) {
   for (;;) {
     // Beside hosts that wait, further steps would only lengthen the drives' queues.
-    co_await context_.condition.wait_until(
-        [this] { return step_count_ == 0 || !context_.jobs.are_hosts_waiting(); });
+    co_await context_.condition.wait_until([this] { return step_count_ == 0 || !must_yield(); });
     const Duration delay = get_delay(context_.reactor.get_time());
     if (delay == Duration()) {
       charge_step(cost);

@@ -52,6 +52,16 @@ TEST_F(BackgroundJobTest, TakesItsShareOfTheDrivesWhileHostsWait) {
   EXPECT_NEAR(run_job(2s, 1ms, true), 500, 25);
 }
 
+TEST_F(BackgroundJobTest, YieldsToALateJobUnlessItIsAwaited) {
+  BackgroundJob late_job(other_shard_);
+  late_job.set_goal(step_cost, now_);
+  job_.set_share(0.25);
+  run_job(1s, 1ms, false);
+  EXPECT_NEAR(run_job(2s, 1ms, false), 500, 25);
+  job_.set_awaited(true);
+  EXPECT_EQ(run_job(1s, 1ms, true), 1000);
+}
+
 TEST_F(BackgroundJobTest, IsLateOnEveryShardUntilItGetsItsRate) {
   job_.set_goal(1000 * step_cost, now_ + 10s);
   for (int index = 0; index < 50; ++index) {

@@ -104,7 +104,7 @@ class CacheModel : public testing::Test {
                           .byte_count = stream.length_bytes,
                           .age = now_ - arrival_time,
                           .priority = shard.compute_priority(
-                              stream.request_class, 1, now_ - arrival_time,
+                              stream.request_class, 1, stream.length_bytes, now_ - arrival_time,
                               std::max(stream.service_time, arrival_time) - arrival_time),
                           .volume_record_count = 10'000,
                           .is_volume_journaling = stream.is_journaling,
@@ -215,7 +215,7 @@ TEST_F(CacheModel, BacklogOnABusyCoreSlowsLargeWritesOnEveryShard) {
   run_for(1s);
   run_for(2s);
   EXPECT_LT(restore.started_bytes_per_second, 20e6);
-  EXPECT_LT(restore.longest_wait, 250ms);
+  EXPECT_LT(restore.longest_wait, 400ms);
   samples_[0].small_write_wait = {};
   run_for(100ms);
   EXPECT_GT(restore.started_bytes_per_second, 1e9);

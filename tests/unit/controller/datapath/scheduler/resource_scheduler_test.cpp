@@ -28,7 +28,7 @@ class ResourceSchedulerTest : public testing::Test {
   }
 
   Duration get_priority(RequestClass request_class, Duration age, HostId host_id = 1) {
-    return scheduler_.compute_priority(request_class, host_id, age, {});
+    return scheduler_.compute_priority(request_class, host_id, mib, age, {});
   }
 
   RequestClass classify_write(HostId host_id, uint64_t byte_count, size_t queued_write_count = 8) {
@@ -43,9 +43,14 @@ class ResourceSchedulerTest : public testing::Test {
 
 TEST_F(ResourceSchedulerTest, SmallRequestsGoFirstAndNoClassStarves) {
   EXPECT_GT(get_priority(small_read, 0ms), get_priority(excess_write, 80ms));
-  EXPECT_GT(get_priority(excess_write, 0ms), get_priority(large_read, 100ms));
+  EXPECT_GT(get_priority(excess_write, 0ms), get_priority(large_read, 90ms));
   EXPECT_GT(get_priority(excess_write, 1100ms), get_priority(small_read, 1s));
   EXPECT_GT(get_priority(large_read, 400ms), get_priority(small_read, 100ms));
+}
+
+TEST_F(ResourceSchedulerTest, SmallerOfTwoLargeRequestsGoesFirst) {
+  EXPECT_GT(scheduler_.compute_priority(large_write, 1, 64 * kib, 0ms, {}),
+            get_priority(large_write, 150ms));
 }
 
 TEST_F(ResourceSchedulerTest, OnlyAHostAboveItsShareHasExcessWrites) {
@@ -94,7 +99,7 @@ TEST_F(ResourceSchedulerTest, LargeWriteBelowTheFloorGetsItsFramesAndThenWaitsFo
 TEST_F(ResourceSchedulerTest, ClaimOfAWriteThatIsNotRetriedExpires) {
   free_frame_count_ = 100;
   ASSERT_EQ(get_reason(make_old(large_demand)), WaitReason::cache_space);
-  now_ += 150ms;
+  now_ += 200ms;
   EXPECT_EQ(get_reason(small_demand), WaitReason::none);
 }
 
@@ -102,10 +107,23 @@ TEST_F(ResourceSchedulerTest, LargeWritesLeaveTheHeadroomOfTheDrivesToSmallOnes)
   Demand write = large_demand;
   Demand small = small_demand;
   write.drive_headroom = small.drive_headroom = 0;
-  ASSERT_EQ(get_reason(write), WaitReason::none);  // The first is within its share.
-  scheduler_.charge_request(write);
+  EXPECT_EQ(get_reason(make_old(write)), WaitReason::none);
   EXPECT_EQ(get_reason(write), WaitReason::journal_space);
   EXPECT_EQ(get_reason(small), WaitReason::none);
+}
+
+TEST_F(ResourceSchedulerTest, SlowSmallReadDefersLargeRequestsUnlessItHangs) {
+  Demand read = large_demand;
+  read.request_class = large_read;
+  scheduler_.begin_read_probe(now_)->begin_request(page_bytes);
+  EXPECT_EQ(scheduler_.begin_read_probe(now_), nullptr);
+  scheduler_.tick({}, now_ += 5ms);
+  EXPECT_EQ(get_reason(read), WaitReason::none);
+  scheduler_.tick({}, now_ += 10ms);
+  EXPECT_EQ(get_reason(read), WaitReason::small_requests);
+  EXPECT_EQ(get_reason(make_old(read)), WaitReason::none);
+  scheduler_.tick({}, now_ += 1s);
+  EXPECT_EQ(get_reason(read), WaitReason::none);
 }
 
 TEST_F(ResourceSchedulerTest, StalledVolumeLeavesSpaceToCleanVolumesAndToItsDiscards) {
