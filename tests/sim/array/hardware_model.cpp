@@ -52,7 +52,8 @@ CheckpointCost get_store_cost(const StoreGeometry& geometry) {
 
 CheckpointCost get_checkpoint_cost(const ArrayOptions& options, uint32_t format_level) {
   if (has_feature(format_level, Feature::store)) {
-    return get_store_cost(*options.store.geometry);
+    return get_store_cost(
+        options.store.geometry.value_or(StoreGeometry::choose(options.store.drive_bytes)));
   }
   return format_level >= 3 ? level_3_cost : level_2_cost;
 }
