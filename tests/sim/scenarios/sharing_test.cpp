@@ -155,8 +155,7 @@ TEST(NoisyNeighbor, ReserveReturnsAfterABurstHasUsedItUp) {
 TEST(NoisyNeighbor, QuietVolumeDoesNotWaitBehindAFloodOnTheMirrorLink) {
   const ArrayOptions options{.network = {.window_bytes = 16 * kib},
                              .enclosure = {.write_bytes_per_second = 32 * mib},
-                             .transfer_limit_bytes = 512 * kib,
-                             .format_level = 2};
+                             .transfer_limit_bytes = 512 * kib};
   EXPECT_LT(measure_flood_slowdown(options, 24), 2);
 }
 
