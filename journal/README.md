@@ -47,6 +47,7 @@ Why a part has its design, and which alternatives were rejected.
 - [The mode `journaled` and the journal pool](decisions/journal-pool.md)
 - [The journal of format level 4 is a stream of short stripes](decisions/journal-stream.md)
 - [The lab's CPUs and the link proxy's limit](decisions/lab-cpu-placement.md)
+- [Format level 4 on a disk](decisions/level-4-on-a-disk.md)
 - [The Linux guest and the host settings](decisions/linux-guest.md)
 - [The live cache](decisions/live-cache.md)
 - [A log that cannot stall a service](decisions/log-relay.md)
@@ -87,12 +88,13 @@ Benchmarks, profiles and test campaigns, with their methods and results.
 - [The baseline](measurements/baseline.md)
 - [A clean installation](measurements/clean-install.md)
 - [Cost of the fixes after 3f144f6](measurements/cost-of-the-fixes.md)
-- [Drive faults beside the reference load](measurements/drive-faults.md)
 - [The first runs at full scale](measurements/dedicated-cpus.md)
+- [Drive faults beside the reference load](measurements/drive-faults.md)
 - [Seeds that exceed a pause limit](measurements/failing-seeds.md)
 - [The independent audit](measurements/independent-audit.md)
 - [Format level 4 at full size](measurements/level-4-at-full-size.md)
 - [The first runs of format level 4](measurements/level-4-first-runs.md)
+- [The seeds of format level 4](measurements/level-4-seeds.md)
 - [The longest wait at full load](measurements/longest-wait.md)
 - [The survivor's memory grows with failovers (measured, not changed)](measurements/memory-grows-per-failover.md)
 - [Can the simulator fail?](measurements/mutations.md)

@@ -8,13 +8,14 @@ namespace {
 
 // For the volumes that a seed creates and extends.
 constexpr uint64_t growth_bytes = 512 * kib;
-// A checkpoint writes whole rows of data and map, and a root, however few frames it frees. With
-// these tiny caches, a host's byte thus costs 8 bytes of drive writes on average, instead of 2.5,
-// and 12 without batteries. The slowest hardware should still complete about 1 MB/s.
-constexpr uint64_t drive_rate_factor = 8;
-// It also has three times the sequential steps. With the smallest cache of the other levels, the
-// slowest hardware would complete 300 KB/s instead of 1 MB/s, which is below the workload's rate.
-constexpr uint64_t min_store_cache_bytes = 192 * kib;
+// A checkpoint writes whole rows of data and map, and a root, however few frames it frees, and it has
+// more serial steps. On the slowest hardware of the other levels, queues grow until hosts reset their
+// paths in every attempt. Without batteries the journal doubles the drives' writes, so both values
+// are larger. See journal/measurements/level-4-seeds.md.
+constexpr uint64_t drive_rate_factor = 4;
+constexpr uint64_t min_store_cache_bytes = 128 * kib;
+constexpr uint64_t journaled_drive_rate_factor = 8;
+constexpr uint64_t min_journaled_cache_bytes = 192 * kib;
 // The caches and requests of mixed traffic are about this much larger.
 constexpr uint32_t mixed_traffic_scale = 8;
 // After a fault, which may have restarted the enclosure.
@@ -147,8 +148,12 @@ Status scrub_store(SimulatedArray& array, Administrator& administrator) {
 void draw_store_options(Random& random, bool has_mixed_traffic, ArrayOptions& options) {
   options.format_level = store_format_level;
   options.enclosure.max_protocol_version = enclosure_protocol_versions.max;
-  options.enclosure.write_bytes_per_second *= drive_rate_factor;
-  options.cache_bytes = std::max(options.cache_bytes, min_store_cache_bytes);
+  const bool has_batteries =
+      std::ranges::all_of(options.controllers, &ControllerNodeOptions::battery_backed);
+  options.enclosure.write_bytes_per_second *=
+      has_batteries ? drive_rate_factor : journaled_drive_rate_factor;
+  options.cache_bytes = std::max(options.cache_bytes,
+                                 has_batteries ? min_store_cache_bytes : min_journaled_cache_bytes);
   for (ControllerNodeOptions& controller : options.controllers) {
     controller.moves_connections = options.seed % 2 == 0;
     controller.tuning.map_cache_bytes = random.choose_value({uint64_t{0}, 64 * kib, 4 * mib});

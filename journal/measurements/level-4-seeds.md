@@ -1,0 +1,49 @@
+# The seeds of format level 4
+
+[The first runs](level-4-first-runs.md) gave level 4 faster hardware than the other levels, and about one seed in 1,000 still missed a pause limit. Those
+were queues that the [pause check](../decisions/pause-check.md) did not model. A change of timing gives each seed another run, so the old seed numbers no longer reproduce.
+
+## What the seeds did not reach
+
+| Gap | Evidence | Now |
+|---|---|---|
+| A failed, hung or slow drive overlapped only a crash | From reading | They are faults of every episode. In 2,500 seeds, each overlapped about 330 takeovers and 80 power losses of the enclosure |
+| No pool was nearly full | The data was a few percent of a pool, whose size comes from 64 segments for each partition | About 2.4% of the seeds fill theirs until it refuses writes, and then run faults |
+
+Lost, torn, corrupt and misdirected writes each occur in 61% of the seeds, and a power loss of all machines in 43%. CTest requires each of these states.
+
+## What they found
+
+None lost data or gave a wrong answer. The first version of the full pool failed in 27 of about 75 runs.
+
+| Defect | Effect | Fix |
+|---|---|---|
+| A journal's wait for failed drives ended only with a successful group. The volumes became mirrored, so none was left to retry | Every later solo write of the partition waited forever | The wait ends when no record is left |
+| A failed drive had nearly all free units of its device, which then limited the count of free segments | A nearly full partition waited forever, with free units on all other devices | The count may leave such a device out, as the allocation already did |
+| The collector's moves caused checkpoints, which counted as new work | It never gave up, so writes were neither admitted nor refused | Only checkpoints with a volume's records count |
+| The headroom was negative, and a new holder had no journal segment | Even discards waited forever | An exhausted collector lends its reserve |
+| A round's moves found their segments taken | The collector waited for itself | The map lends up to all but two of its segments |
+| Each small write that still fitted restarted the search for space | Each later refusal took seconds | A partition stays full until space is freed |
+| A round passed over 256 victims in one callback | Up to 4.7 ms of work | It yields |
+| A handshake that began before the enclosure's power loss ran into its timeout | A command failed up to 1 s after the enclosure had returned | It restarts when the heartbeats reconnect |
+| A controller that could send to the enclosure but not receive fenced its healthy partner | A pause of 726 ms instead of under 500 ms | No failover begins while the enclosure is unreachable |
+
+**The full pool runs only with the map's default shape.** With leaves of 16 records or merge steps of two leaves, the map takes many times its reserve, and the partition
+still deadlocks. Only tests set those. With the default, 1 of 335 runs failed before the last fix in the table's fifth row. The lending makes that deadlock rarer, and does not exclude it.
+
+## Hardware
+
+| Drive caps, smallest cache | Failed for a wait | With the check of that time |
+|---|---|---|
+| Those of level 3: 2 MiB/s, 64 KiB | 21 of 800 | Before the longest queue counted |
+| 4 MiB/s, 64 KiB | 10 of 1,500 | Before the journal's roots were modeled |
+| 8 MiB/s, 64 KiB | 1 of 1,200 | The same |
+| 8 MiB/s, 128 KiB | 2 of about 2,800, both without batteries | Before the frontier's steps were modeled |
+
+So arrays with batteries now have the last row, and the others keep 16 MiB/s and 192 KiB. These stand in the way:
+
+- **A checkpoint's fixed bytes.** It writes whole rows of data and of the map, and three copies of a root of 8 to 12 KiB: 75 KiB or more for 3 to 5 pages. Not writing a row's
+  zero columns would need the stripe's width in its pointers.
+- **The journal's roots.** A segment of 16 KiB units holds about four groups, and takes a root to name it and one to free it. In one seed, about 100 roots a second were most of the
+  foreground's 6 MB/s, for 1 MB/s of host writes. Real units are 64 or more times as large.
+- **Path resets.** Once a queue exceeds the 250 ms I/O timeout, a host with a long keep-alive timeout resets its paths, and its writes execute again. One command took 53 attempts (KI-42).
