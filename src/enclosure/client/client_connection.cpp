@@ -69,6 +69,14 @@ ClientConnection::ClientConnection(Reactor& reactor, const EnclosureAccess& acce
 
 ClientConnection::~ClientConnection() = default;
 
+void ClientConnection::reconnect() {
+  if (ready_) {
+    fail_connection(absl::UnavailableError("the enclosure may have restarted"));
+  } else if (attempt_ != nullptr) {
+    connect();
+  }
+}
+
 BootId ClientConnection::get_enclosure_boot_id() const {
   return attempt_->channel->get_peer().boot_id;
 }

@@ -30,6 +30,9 @@ class ClientConnection {
   // Abandons the connection for a new one.
   void fail_connection(const Status& cause);
 
+  // Replaces a connection or a handshake that may be with an earlier enclosure process.
+  void reconnect();
+
   // These four require is_ready().
   BootId get_enclosure_boot_id() const;
   uint16_t get_protocol_version() const;

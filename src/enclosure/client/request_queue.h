@@ -20,11 +20,7 @@ class RequestQueue final : private ClientConnectionHandler {
   void send_request(const wire::EnclosureRequest& request, ReplyCallback on_reply);
   // Call it inside the callback of a successful reply.
   BootId get_enclosure_boot_id() const { return connection_.get_enclosure_boot_id(); }
-  void reconnect() {
-    if (connection_.is_ready()) {
-      connection_.fail_connection(absl::UnavailableError("the enclosure may have restarted"));
-    }
-  }
+  void reconnect() { connection_.reconnect(); }
 
  private:
   void on_ready() override;

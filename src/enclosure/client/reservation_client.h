@@ -27,7 +27,7 @@ class ReservationClient {
   // transaction breaks a rule. After any other error the outcome is unknown.
   void compare_and_swap(const ReservationTransaction& transaction, TableCallback on_reply);
 
-  // Replaces an established connection. Its calls fail before this returns.
+  // Replaces the connection. The calls that it has sent fail before this returns.
   void reconnect();
 
   // Changes the cap on the write rate of all drives together. 0 removes it.
