@@ -60,5 +60,5 @@ Both checks judged the same runs, with 75% of the seeds at level 3. The defects 
 The first version left the replay above as a failure. Three more followed in about 10,000 seeds, at levels 3 and 4: a takeover reads 1.4 to 2.8 MB of journal, and a
 window of 6 KiB with 6 ms of delay carries 1 MB/s. At that rate about half of all commits would fail.
 
-So while a volume recovers on such a controller, the bytes that are read add their transfer time to the limit, up to 3 s. An idle stall reads nothing and gets nothing. The seed counts as
+So while an owner has such a fault, the foreground bytes to and from the drives add their transfer time to the limit, up to 3 s. An idle stall transfers nothing and gets nothing. The seed counts as
 degraded. **This is a third respect in which the check is weaker:** those runs break promise 4 through KI-62, and the old check failed each of them. Now the third in a run does.

@@ -45,5 +45,5 @@ So arrays with batteries now have the last row, and the others keep 16 MiB/s and
 - **A checkpoint's fixed bytes.** It writes whole rows of data and of the map, and three copies of a root of 8 to 12 KiB: 75 KiB or more for 3 to 5 pages. Not writing a row's
   zero columns would need the stripe's width in its pointers.
 - **The journal's roots.** A segment of 16 KiB units holds about four groups, and takes a root to name it and one to free it. In one seed, about 100 roots a second were most of the
-  foreground's 6 MB/s, for 1 MB/s of host writes. Real units are 64 or more times as large.
+  foreground's 6 MB/s, for 1 MB/s of host writes. Real units have up to 4 MiB.
 - **Path resets.** Once a queue exceeds the 250 ms I/O timeout, a host with a long keep-alive timeout resets its paths, and its writes execute again. One command took 53 attempts (KI-42).

@@ -43,7 +43,7 @@ class EnclosureNode::Storage final : public enclosure::Drives,
         !random_.draw_percent(node_.options_.cached_read_percent)) {
       return false;
     }
-    trace_operation(operation);
+    record_operation(operation);
     apply_operation(operation);
     return true;
   }
@@ -54,7 +54,7 @@ class EnclosureNode::Storage final : public enclosure::Drives,
       run_later(50ms, [this, &operation] { submit(operation); });
       return;
     }
-    trace_operation(operation);
+    record_operation(operation);
     const Duration extra_delay =
         operation.opcode == Opcode::read ? fault.extra_read_delay : fault.extra_write_delay;
     run_later(is_hung(operation) ? 1h : draw_operation_delay(operation.opcode) + extra_delay,
@@ -222,8 +222,11 @@ class EnclosureNode::Storage final : public enclosure::Drives,
                   });
   }
 
-  void trace_operation(const DriveOperation& operation) {
+  void record_operation(const DriveOperation& operation) {
     const DriveRange& range = operation.range;
+    if (!operation.is_background) {
+      node_.transferred_bytes_ += operation.input.size() + operation.output.size();
+    }
     node_.simulation_.trace_detail("{} opcode={} drive={} offset_bytes={:#x} length_bytes={}",
                                    operation.is_background ? "background" : "foreground",
                                    static_cast<int>(operation.opcode), range.drive_index,
@@ -270,7 +273,6 @@ class EnclosureNode::Storage final : public enclosure::Drives,
     if (is_failed(operation)) {
       has_succeeded = false;
     } else if (operation.opcode == Opcode::read) {
-      node_.read_bytes_ += operation.is_background ? 0 : range.length_bytes;
       has_succeeded = is_readable(range) && !has_bad_sector(range);
       node_.media_.drives.read_range(range, operation.output);
     } else if (operation.opcode == Opcode::find_data) {

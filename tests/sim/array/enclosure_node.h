@@ -118,7 +118,7 @@ class EnclosureNode {
   const enclosure::StoredState& get_stored_state() const { return media_.state; }
   // Counts started syncs and completed commits: the steps of checkpoints and transactions.
   uint64_t get_storage_step_count() const { return storage_step_count_; }
-  uint64_t get_read_bytes() const { return read_bytes_; }  // Of foreground commands.
+  uint64_t get_transferred_bytes() const { return transferred_bytes_; }  // In the foreground.
 
  private:
   class Storage;
@@ -142,7 +142,7 @@ class EnclosureNode {
   StorageFaults faults_;
   std::array<DriveFault, drive_count> drive_faults_;
   uint64_t storage_step_count_ = 0;
-  uint64_t read_bytes_ = 0;
+  uint64_t transferred_bytes_ = 0;
   EnclosureFirmware firmware_{simulation_, [this](Duration delay) { create_process(delay); }};
   std::unique_ptr<Process> process_;
 };

@@ -18,6 +18,7 @@ struct CheckpointCost {
   uint64_t fixed_bytes = 0;  // Of drive writes, however few frames it frees.
   uint64_t bytes_per_page = page_bytes;
   uint64_t journal_bytes_per_page = 0;
+  uint64_t journal_pages_per_step = 0;  // If the journal waits for further steps in series.
 };
 
 // The mirror copy, the home write, the flush and the marker.
@@ -35,19 +36,21 @@ constexpr CheckpointCost level_3_cost{.storage_step_count = 5,
 // marker. The stripe and each page of the map end in a whole row, and a root has three copies of
 // three pages. Both partitions of a shard write those for the same frames. A short group of the
 // journal is three copies, and each of its segments takes a root to name it and one to free it.
+// Naming two segments takes two steps: the root and its marker.
 CheckpointCost get_store_cost(const StoreGeometry& geometry) {
   const uint64_t column_count = geometry.data_width + geometry.parity_count;
   const uint64_t row_bytes = column_count * page_bytes;
   const uint64_t copy_count = 1 + geometry.parity_count;
   const uint64_t root_bytes = copy_count * 3 * page_bytes;
   const uint64_t group_bytes = copy_count * (page_bytes + sector_bytes);
+  const uint64_t segment_bytes = column_count * geometry.unit_bytes;
   const uint64_t row_count = geometry.get_max_stripe_row_count();
   return {.storage_step_count = 6,
           .round_trip_count = 7,
           .fixed_bytes = all_slots.size() * (3 * row_bytes + root_bytes),
           .bytes_per_page = row_count * row_bytes / (row_count * geometry.data_width - 1),
-          .journal_bytes_per_page =
-              group_bytes + 2 * root_bytes * group_bytes / (column_count * geometry.unit_bytes)};
+          .journal_bytes_per_page = group_bytes + 2 * root_bytes * group_bytes / segment_bytes,
+          .journal_pages_per_step = segment_bytes / group_bytes};
 }
 
 CheckpointCost get_checkpoint_cost(const ArrayOptions& options, uint32_t format_level) {
@@ -102,7 +105,12 @@ Duration compute_service_time(const ArrayOptions& options, const ServiceConditio
           (cost.bytes_per_page + journal_step_count * cost.journal_bytes_per_page);
   const uint64_t rate = options.enclosure.write_bytes_per_second;
   const Duration drive_time(rate > 0 ? drive_bytes * std::nano::den / rate : 0);
-  return Duration(get_checkpoint_share(checkpoint_time.count())) + drive_time +
+  const Duration step_time = options.enclosure.max_storage_delay + 2 * message_delay;
+  const Duration journal_time(cost.journal_pages_per_step > 0
+                                  ? journal_step_count * page_count * step_time.count() /
+                                        cost.journal_pages_per_step
+                                  : 0);
+  return Duration(get_checkpoint_share(checkpoint_time.count())) + journal_time + drive_time +
          get_transfer_time(drive_bytes);
 }
 

@@ -17,7 +17,7 @@ constexpr Duration planned_pause_limit = 1s;
 constexpr Duration poll_interval = 10ms;
 // So long after a failure, the drain of a queue no longer includes the detection and the takeover.
 constexpr Duration takeover_time = 500ms;
-constexpr Duration max_replay_delay = 3s;
+constexpr Duration max_transfer_delay = 3s;
 constexpr Duration settle_timeout = 60s;
 
 // CTest runs the directed tests a second time with this variable, which puts all volumes in the
@@ -333,21 +333,18 @@ Duration SimulatedArray::get_tolerated_delay(Slot slot) {
 }
 
 // A takeover reads up to a few MiB of journal, and a connection carries one window for each delay.
-void SimulatedArray::update_replay_delay() {
-  const uint64_t read_bytes =
-      enclosure_.get_read_bytes() - std::exchange(polled_read_bytes_, enclosure_.get_read_bytes());
+void SimulatedArray::update_transfer_delay() {
+  const uint64_t total_bytes = enclosure_.get_transferred_bytes();
+  const uint64_t byte_count = total_bytes - std::exchange(polled_transferred_bytes_, total_bytes);
   Duration delay{};
   for (const auto& [volume_id, reservation] : enclosure_.get_stored_state().table.reservations) {
-    if (read_bytes > 0 && is_volume(volume_id) &&
-        get_tolerated_delay(reservation.holder_slot) > delay) {
-      const auto record = decode_recovery_record(reservation.value);
-      const bool is_recovering = record.ok() && record->get_established_epoch() < reservation.epoch;
-      delay = is_recovering ? get_tolerated_delay(reservation.holder_slot) : delay;
+    if (byte_count > 0 && is_volume(volume_id)) {
+      delay = std::max(delay, get_tolerated_delay(reservation.holder_slot));
     }
   }
-  replay_delay_ = std::min<Duration>(
-      replay_delay_ + Duration(delay.count() * read_bytes / options_.network.window_bytes),
-      max_replay_delay);
+  transfer_delay_ = std::min<Duration>(
+      transfer_delay_ + Duration(delay.count() * byte_count / options_.network.window_bytes),
+      max_transfer_delay);
 }
 
 void SimulatedArray::check_pauses() {
@@ -356,8 +353,8 @@ void SimulatedArray::check_pauses() {
   const bool is_expected = is_service_expected() && !may_pool_fill_;
   const Duration failure_time = std::max(last_outage_time_, simulation_.get_last_fault_time());
   backlog_.end_interval(poll_interval, is_expected && now - failure_time > takeover_time);
-  update_replay_delay();
-  replay_delay_ = std::min(replay_delay_, now - failure_time);
+  update_transfer_delay();
+  transfer_delay_ = std::min(transfer_delay_, now - failure_time);
   if (!is_expected) {
     last_outage_time_ = now;
     return;
@@ -394,12 +391,12 @@ void SimulatedArray::check_pause(HostNode& host, const HostIo& io, const Command
   // No backlog lets a host's I/O on a volume pause for longer than the limit.
   if (options_.allows_overload) {
     const WriteBacklog::Allowance allowance = backlog_.get_queueing_allowance(start_time);
-    const auto is_explained = [&](Duration replay_delay, Duration queueing_time) {
-      return excess <= replay_delay ||
-             (host.has_been_served_since(io, send_time, now - limit - replay_delay) &&
-              excess <= replay_delay + queueing_time);
+    const auto is_explained = [&](Duration transfer_delay, Duration queueing_time) {
+      return excess <= transfer_delay ||
+             (host.has_been_served_since(io, send_time, now - limit - transfer_delay) &&
+              excess <= transfer_delay + queueing_time);
     };
-    if (is_explained(follows_failure ? replay_delay_ : Duration(), allowance.degraded)) {
+    if (is_explained(follows_failure ? transfer_delay_ : Duration(), allowance.degraded)) {
       max_queueing_excess_ = std::max(max_queueing_excess_, excess);
       has_degraded_queueing_ |= !is_explained({}, allowance.nominal);
       return;

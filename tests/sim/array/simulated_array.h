@@ -105,7 +105,7 @@ class SimulatedArray {
   ServiceConditions get_service_conditions(VolumeId volume_id);
   // Returns what a fault adds to each of the controller's messages, or 0 if it must be taken over.
   Duration get_tolerated_delay(Slot slot);
-  void update_replay_delay();
+  void update_transfer_delay();
   void check_pauses();
   void check_pause(HostNode& host, const HostIo& io, const CommandTimes& times);
   Duration get_keep_alive_allowance(HostNode& host);
@@ -123,9 +123,9 @@ class SimulatedArray {
   Duration last_settled_time_{};
   // When a command from before the end of the latest failure was last outstanding.
   Duration last_failure_backlog_time_ = Duration::min();
-  uint64_t polled_read_bytes_ = 0;
+  uint64_t polled_transferred_bytes_ = 0;
   Duration
-      replay_delay_{};  // What tolerated faults have added to takeovers since the last failure.
+      transfer_delay_{};  // What tolerated faults have added to transfers since the last failure.
   Duration max_queueing_excess_{};
   bool may_pool_fill_ = false;
   bool has_degraded_queueing_ = false;

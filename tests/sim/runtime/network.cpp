@@ -326,7 +326,7 @@ Duration Network::get_impairment_delay(const Machine& first, const Machine& seco
     return (link != impaired_links_.end() ? get_page_delay(link->second.impairment) : Duration()) +
            (limited != limited_links_.end() ? limited->second.page_delay : Duration());
   };
-  return std::max(get_delay({&first, &second}), get_delay({&second, &first}));
+  return (get_delay({&first, &second}) + get_delay({&second, &first})) / 2;
 }
 
 void Network::add_bottleneck(std::span<const Link> links, const LinkLimits& limits) {

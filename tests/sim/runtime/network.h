@@ -160,7 +160,7 @@ class Network {
   void repair_link(const Machine& source, const Machine& destination);
   // Returns the delay that the link's impairment adds to a segment, which occupies its bandwidth.
   Duration enqueue_segment(const Machine& source, const Machine& destination, size_t byte_count);
-  // Returns the mean delay that the impairment of the worse direction adds to a message of a page.
+  // Returns the mean delay that the impairments of both directions add to a message of a page.
   Duration get_impairment_delay(const Machine& first, const Machine& second) const;
   // Makes `links` share one bottleneck, and their opposite directions another.
   void add_bottleneck(std::span<const Link> links, const LinkLimits& limits);

@@ -49,7 +49,7 @@ Duration Process::get_slowdown() const {
   for (const auto& reactor : reactors_) {
     slowdown = std::max(slowdown, reactor->get_slowdown());
   }
-  return slowdown_ + slowdown;
+  return slowdown_ * 3 / 5 + slowdown;  // See draw_scheduling_delay.
 }
 
 void Process::resume() {

@@ -83,7 +83,7 @@ class Process {
   // Returns whether the process is neither paused nor slow, and has no hung reactor.
   bool is_healthy() const;
 
-  // Returns the longest delay that a fault adds to an iteration of one of its reactors.
+  // Returns the mean delay that a fault adds to an iteration of its slowest reactor.
   Duration get_slowdown() const;
 
   void pause() { paused_ = true; }
