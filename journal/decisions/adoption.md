@@ -64,6 +64,12 @@ dyad lab benchmark --format-level 4 --scale 1 --cycles 1 --events crash --unifor
 
 With `--scale 0.167 --cores 1`, which keeps each partition's rate, it carried the load at 1.60 bytes per byte, of which destage wrote 0.03. The longest wait was 288 ms, on a 32-core VM whose tasks waited for a CPU 44% of the time.
 
+**At full size, the target of 100 ms was missed.** One run of 947b47c on an idle 32-core VM completed 139,300 writes/s, and the longest wait was 9.3 s. It lost nothing. It wrote 1.58 bytes per byte, which is 900 MB/s, so the cap
+was not the limit, and destage wrote 0.07. The backlog grew from the first second: to 4.9 s after 9 s, and 8.0 s after 18 s. It hardly changed after that, and hosts completed 201,600 writes/s once the partner had returned.
+
+The cause is not established. The enclosure used 5.3 cores in the kernel, and its busiest thread 92% of one. This was the VM's first run, and its memory was not prefaulted, so the drive files may have waited for new pages.
+The two later runs on that VM wrote over 1,000 MB/s with under 4 cores in the enclosure's kernel. The next step is to repeat it with prefaulted memory, and then to look at admission and the reactors' CPU.
+
 ## Mutations
 
 Each of these fails `partition_store_test`: freeing a segment with adopted pages; not publishing its flag; not giving the table its rows; adopting from a group that a scan found; adopting a page that the cache had corrupted;

@@ -37,6 +37,8 @@ Now it grows to just below half while any shard has single copies.
 The runs are `large` at `--scale 0.15` with six cores, on a busy 32-core VM, with the journal's limit and the volumes scaled too. Its small groups leave destage about 68 MB/s, so the limit is about 20 s.
 `single_copy_bytes` was 0 after 28.1 s before the change, and 20.8 s after it, in one run each. At full size the limit is 13.5 s.
 
+At full size on an idle VM, a crash with 7.2 GiB dirty took 17.8 s in `cached`, and 17.5 s in `large` after 3 s of warm-up. Each is one run of 947b47c. The earlier figures were 20.4 s and about 28 s.
+
 ## Memory
 
 These are MiB of the survivor at its peak, from sampled allocations. The runs are `large` at `--scale 1 --rate 60000`, with 25 s solo, on a VM so busy that the hosts' queues stayed full. Each is one run.
@@ -53,5 +55,8 @@ These are MiB of the survivor at its peak, from sampled allocations. The runs ar
 | Freed memory that `malloc` keeps, and stacks | 150 | 145 | |
 | **All but the map cache** | **695** | **628** | |
 
-**The target of 512 is missed.** Merges and memtables peak at other times in each shard's arena, which probably explains the freed memory. Returning it would cost page faults on the reactors.
+On an idle VM at 150,000 op/s, the survivor of 947b47c peaked at 536 MiB in `large` and 622 in `cached`, with the map cache. That has at most 64 MiB in the first, and about 120 by calculation in the second.
+So it is near the target of 512 there, but the map cache was not measured. Under uniform writes that it could not carry, it peaked at 891 MiB.
+
+**Under overload, the target is missed.** Merges and memtables peak at other times in each shard's arena, which probably explains the freed memory. Returning it would cost page faults on the reactors.
 Only the segment table grows with the capacity, by 108 bytes for each segment in use. The geometry allows about 2^21 segments, which is 216 MiB more.
