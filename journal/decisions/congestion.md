@@ -58,6 +58,32 @@ slower network, and 4 MiB/s keeps a 10 Gbit/s link that has fallen to 100 Mbit/s
 
 Rejected untried: a window whose base follows the latency. Each shard would take the others' queue as its base, so the queue would grow without limit.
 
+## Long runs and seeds
+
+30 simulated minutes at three times the peak had no closed session, and kept 96% of the peak on one port, 99% on both, and 96% on all links (with a host timeout of 1 s). The run of the mirror link with forwarding was
+stopped before its end, and the other four cases ran for only 3 s. Without the background window, small writes beside destage wait 1,241 ms instead of 46.
+
+Seeds 1 to 3,000 had no failure, 9 overloaded seeds and 1 degraded. Level 4's 400 seeds and the 90 with mixed traffic had none of these.
+
+## In the lab
+
+Single runs of 8 or 10 s at level 3, with two cores for each controller and the skewed load from four hosts. The 32-core VM was busy: tasks waited for a CPU about half of the time.
+
+| Limited | Firmware | Offered op/s | Completed | False takeovers |
+|---|---|---|---|---|
+| Both ports: 60 MB/s, 2 ms | 1.3.0 | 15,000; 67,500 | 14,900; 13,600 | 0; 4 |
+| | This one | 21,000; 63,000 | 18,000; 19,400 | 0; 0 |
+| | One of each | 63,000 | 18,600 | 0 |
+| The mirror link: 20 MB/s, 1 ms | 1.3.0 | 50,600 | 13,900 | 0, presumably excused by the CPU pressure |
+| | This one | 14,300; 50,600 | 13,200; 13,100 | 0; 0 |
+
+On the mirror link this release still answers about 20,000 requests of a run with a retry, where 1.3.0 had none. Presumably they wait in the scheduler instead of the network, whenever the CPU pressure pauses.
+A resync of 563 MiB over 200 MB/s with a round trip of 5 ms took 3.1 s, against 6.7 s.
+
+Without a limit, the proxy carried 149,700 of 150,000 op/s for 5 s, with a longest wait of 53 ms. Its busiest thread ran for 17% and waited for a CPU for 83%, so the report said `SATURATED`.
+
+No run used separate machines, or a network that loses packets.
+
 ## The late retry after a hang
 
 At full size, `host_retry` read 970 ms in runs whose longest wait was shorter. At `--scale 0.1 --hosts 30`, three of six hangs read 830 to 848 ms, with longest waits of 205 to 218 ms. **No host waited.**
