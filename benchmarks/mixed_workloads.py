@@ -3,8 +3,9 @@
 
 Times are in milliseconds. The load's first second does not count.
 
-  SMALL     The longest wait of a request below 64 KiB, and its event
-  EXCESS    The most by which such a wait exceeded the takeover, handover or boot of its event
+  SMALL     The longest wait of a request below 64 KiB before the double kill, and its event
+  EXCESS    The most by which such a wait exceeded the takeover or handover of its event
+  COLD      The longest small wait after the double kill, and the boot that it includes
   ANY       The longest wait of any request
   P99       Of small requests: beside the bulk traffic without a fault, and alone
   BULK      The bulk writes' share of the drive bandwidth that small writes leave, and all bulk MB/s
@@ -26,8 +27,8 @@ from trace_waits import Interval, add_trace_arguments, list_event_loads, trace_s
 
 SCENARIO_DIRECTORY = Path(__file__).parent.parent / "scenarios"
 PAUSE_PHASES = ("detect", "drain", "fence", "recover")
-ROW_FORMAT = "{:16} {:4} {:17} {:6} {:5} {:10} {:9} {:5} {}"
-HEADER = ("WORKLOAD", "BATT", "SMALL", "EXCESS", "ANY", "P99", "BULK", "CORES", "CAUSE")
+ROW_FORMAT = "{:14} {:4} {:15} {:6} {:9} {:4} {:10} {:9} {:5} {}"
+HEADER = ("WORKLOAD", "BATT", "SMALL", "EXCESS", "COLD", "ANY", "P99", "BULK", "CORES", "CAUSE")
 
 Event = dict[str, Any]
 
@@ -43,11 +44,14 @@ def find_leading_cause(intervals: list[Interval], event: Event, size: str) -> st
     return next((cause for cause, count in totals.most_common(1) if count > 0), "-")
 
 
+def get_small_wait_ms(event: Event) -> float:
+    return float(event["small"]["longest_wait_ms"])
+
+
 def compute_excess_ms(event: Event) -> float:
     interruptions = event["breakdown"]["interruptions_ms"].values()
     pauses_ms = [sum(phases.get(name, 0) for name in PAUSE_PHASES) for phases in interruptions]
-    pause_ms = max([event["first_transfer_ms"] or 0, *pauses_ms])
-    return float(event["small"]["longest_wait_ms"] - pause_ms)
+    return get_small_wait_ms(event) - float(max(pauses_ms, default=0))
 
 
 def format_bulk_share(event: Event, drive_bytes_per_second: float) -> str:
@@ -72,14 +76,17 @@ def format_core_loads(intervals: list[Interval], event: Event) -> str:
 def format_figures(report: dict[str, Any], intervals: list[Interval], scale: float) -> list[str]:
     events = [event for event in report["events"] if event["name"] != "start"]
     by_name = {event["name"]: event for event in events}
-    if "none" not in by_name:
+    if "later" not in by_name:
         return ["-"] * (len(HEADER) - 2)
-    worst_small = max(events, key=lambda event: float(event["small"]["longest_wait_ms"]))
+    kill_index = events.index(by_name["double-kill"])
+    worst_small = max(events[:kill_index], key=get_small_wait_ms)
+    cold_wait_ms = max(map(get_small_wait_ms, events[kill_index:]))
     worst = max(events, key=lambda event: float(event["longest_wait_ms"]))
     settings = tomllib.loads((SCENARIO_DIRECTORY / "common/mixed.toml").read_text())
     return [
-        f"{worst_small['small']['longest_wait_ms']:.0f} {worst_small['name']}",
-        f"{max(map(compute_excess_ms, events)):.0f}",
+        f"{get_small_wait_ms(worst_small):.0f} {worst_small['name']}",
+        f"{max(map(compute_excess_ms, events[:kill_index])):.0f}",
+        f"{cold_wait_ms:.0f}/{by_name['cold-restart']['first_transfer_ms'] or 0:.0f}",
         f"{worst['longest_wait_ms']:.0f}",
         "/".join(f"{by_name[name]['small']['p99_ms']:.1f}" for name in ("none", "alone")),
         format_bulk_share(by_name["none"], scale * settings["array"]["drive_write_rate"]),
