@@ -1,6 +1,6 @@
 # A rollback with an overfilled cache exceeded the pause limit
 
-**Open, and only partly diagnosed.** No data is at risk.
+**Fixed** by a bounded wait before the evacuation. No data was at risk.
 
 **Found by** CI's run of `scenarios/demo.toml` on all CPUs of a 32-core VM, at b7402f8f: 51 writes waited over 1 s in the rollback, the longest 1,252 ms.
 Other labs ran beside it under `nice`.
@@ -26,7 +26,14 @@ The rollback's longest wait, in ms. No variant clearly helped, and each failed s
 
 The third variant rules the guess out as the only cause, since no host of this load writes that much.
 
-## Not tried
+## The fix
 
-- A step of an upgrade could wait, for a bounded time, until no write waits for cache space.
-- The small writes' rate at 1.3% free is under half that of 1.3.0, by calculation, and overwrites are charged although they free a frame.
+Destage frees nothing for about 300 ms while volumes move, in which the load writes 1.4% of this cache. So no order of requests helps if less is free. An upgrade stages its image first,
+which probably lets the cache drain. `precheck` now waits up to 2 s while the cache is over 95% full.
+
+| Version | The rollback's longest wait, in ms |
+|---|---|
+| [The second scheduler](../decisions/scheduler.md#the-second-version), which charges no overwrites | 40, 138, 48, 105 |
+| With the wait | 34, 20, 18, and on a VM whose tasks waited for a CPU 39 to 75% of the time 21, 123, 49, 15, 130 |
+
+An upgrade that 1.3.0 drives still begins at once, and waited up to 313 ms. So does `dyad controller drain`.

@@ -1,6 +1,7 @@
 # One scheduler replaces the admission policy
 
-It supersedes [the admission policy](admission-policy.md). docs/admission.md has the result.
+It supersedes [the admission policy](admission-policy.md). docs/admission.md has the result. The first sections are about the first version, which was tuned at
+format level 3. [The second version](#the-second-version) replaced its rates, overdue requests and windows for each volume.
 
 ## The problem, and its cause
 
@@ -97,14 +98,89 @@ where the median rose from 0.5 to 4.5 ms. Before the cache was full, the rate fe
   seeds, and without it none and one. Four of those five have that cache, which frees about ten frames for each checkpoint of several serial syncs.
   No order of requests changes that, and any change of timing draws other such seeds.
 
+## The second version
+
+At format level 4 the first version failed 18 of 43 directed tests of load, many only for their tiny stripes. Four were KI-80. The collector and the merges were not paced.
+All figures from real processes below are single runs on a 32-core VM with a load average of 35 to 80, so they are only indicative. No run was at full size.
+
+### Decisions
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Pacing by free space | A required wait for each class, as in ZFS's write throttle. It needs no measured rate, so it covers the collector's cost too, and both controllers get equal waits | A rate for each tier, the first version. It charged overwrites, and needed a sum over the shards for each tier |
+| Starvation in a full cache | A share of the spare rate that grows with the priority | One overdue write in 100 ms for each shard (reasoned): of 1 MiB, that is more than slow drives have |
+| Yielding to a backlog | Wait until the priority is 400 ms | A share of the small requests' rate (reasoned): beside one slow reader that is nearly 0 |
+| Small writes' window | One for each shard and path, sized by Little's law from the bytes in flight at a request's start | One for each volume: their minima add up. One for each class: the lower target yielded to the higher, and an excess host waited 1.7 s |
+| Slices | Kept | Without them, a small write beside writes of 1 MiB waited 57 ms instead of under 15 |
+| Frame claims | One claim on the shard replaces the controller's claim and the volume's reservation | None: `ForwardedWriteStarvation` then had 1,011 to 1,068 ms at level 3. The final version also passes if a claim lasts only one round |
+| Large writes' window on the drives | 2 ms, as before | 4 and 6 ms: see below |
+
+Deleted: `BacklogLimit`, the journal stream's backlog limit, the volumes' windows, overdue requests, the tiers' rates, the frame reservation and the limit on the time of slicing.
+The scheduler, the queue and `BacklogLimit` had 2,343 lines and 55 numeric constants. They have about 2,320 and 52, with the budgets of background jobs. So it is hardly less code.
+
+### Each change's own gain
+
+Each row turns off one rule of the final version, or compares the commits before and after it.
+
+| Rule | Test | Without | With |
+|---|---|---|---|
+| Freed frames reach bulk writes over 10 ms | A quiet volume's p99 beside a flood on the link, relative to alone | 4.3 (3.8 at level 3) | Under 2 |
+| A write that would commit too late is returned first | `JournalOverload`, a volume's completions in 3 s | 40 | Over 48 |
+| Excess writes leave half of the window | `MixedTraffic`, a small write in a crash | 61 ms | Under 50 |
+| Queueing on the drives counts as a backlog | `LoadProperty` without batteries, the longest steady small wait of three seeds | 105 ms | 95 |
+| A backlog begins at 10 ms instead of 25, and includes the link | The same. Then `backlog-after-outage` at scale 0.15, in its last 8 s | 95 ms; 6.6 s | 80 ms; 0.4 s |
+| The large window takes the small one's base latency | The same seeds | 130 ms | 95 |
+| Shares of hosts for large requests | The same seeds, through their events | 115 ms | 49 |
+| Retries keep their age across controllers, and are not charged again; the shares save up 100 ms | Seeds of 30 with a wait over 2 s at three times the capacity | 9 | 0 |
+| The store's writes do not count against the limit of reads | A read beside a saturated journal | Over 2 s | The seed passes |
+| Large writes follow the partition's headroom | `CollectionProperty`, the longest small wait of 10 seeds | 315 ms | 74 to 120 |
+| Smaller large requests go first (with the fixed wait for a backlog) | `restore-storm` at scale 0.15 without batteries, the longest wait | 5.6 s | 1.6 s |
+| Destage keeps a sixth of the cache in flight | KI-72: the longest wait when throttled drives recover, 64 MB of cache | 1,012 to 1,066 ms | See [below](#ki-72) |
+| Large writes yield to a late job | | No simulator test changes | |
+| The collector's and the merges' shares | | Not measured alone | |
+
+`LoadProperty` at level 4, before the rewrite and at the end. The tests differ, since journal adoption and a corrected model came between them:
+
+| | Seeds that pass | Small, steady | Small, beyond the event's pause | Large, likewise |
+|---|---|---|---|---|
+| Before | 9 of 20 | 197 ms | 539 ms | 1,656 ms |
+| After | 20 of 20 | 80 ms | 82 ms | 348 ms |
+
+At three times the drives' peak, 22 of 24 seeds completed at least 90% of it, and the other two 87%. On a slowed core, the four seeds of CTest complete 94 to 98%. One of 20 had 89% in an earlier version.
+
+### KI-72
+
+It was no matter of a hung drive. Each of 12 partitions had grown its destage window to 4 MB while the drives were fast. Once `fill-cache` had throttled them, 50 MB of a 64 MB cache were in flight,
+and the first checkpoint queued behind all of that. Starting each window at its minimum changed nothing, since the prefill had grown it.
+With a cap of 1/128 of the cache for each partition, the longest wait was 218 ms. The final cap is a sixth of the partition's share, which is 1/72 there: a drive that hangs right after the fill then gave 222, 481 and 492 ms.
+
+### The window of large writes on the drives
+
+The journal may gather a group for 4 ms, which the window takes for queueing. So it stays at 64 KiB, although the drives have room. A higher target helps bulk, and hurts appends at depth 1.
+At scale 0.15 without batteries:
+
+| Target | `restore-storm`: bulk MB/s, small p99 | `log-appends`: bulk MB/s, longest small wait |
+|---|---|---|
+| 2 ms | 48; 21 ms | 48; 1.9 s |
+| 4 ms | 69; 26 ms | 51; 5.7 s |
+| 6 ms | 77; 31 ms | 52; 9.3 s |
+
+### Wrong guesses of the second version
+
+- A share that followed the small writes' rate let a flood's own burst open it. The flood then took the last frames, and a quiet volume was 47 to 117 times slower.
+- A window that took any completion at its minimum size as the base took one that had started in a long queue. It then oscillated, hosts timed out, and most of the journal was retries.
+- Hosts were first marked as excess only once a write had waited. A new owner then queued a whole flood's retries as small.
+- With cores 100 times slower, the partner declared the I/O thread slow and took over. The test uses 20.
+- A sliced write that started within its share lacked the frames of its later slices, expired, and was journaled again and again. Such a write is no longer sliced.
+
 ## What remains
 
-- Small writes wait longer than before in the steady state of some mixes, and above the aim of 100 ms. With a cache of 2 s of the drives' rate,
-  the reserve lasts about one batch of destage.
-- A large write that a host retries on the other controller can lose its turn there, and an overdue write's claim does not slow the other controller's writes.
-- A flood whose own writes wait over 200 ms delays the other hosts.
-- No work moves off a saturated core.
-- A retry still sends its data again.
-- The collector, the merges and resync do not use `BackgroundJob` yet.
-- With level 3 as their default, three directed tests still fail. The quiet volume beside a flood on the mirror link is 3.8 times slower, where it was 51 times and
-  may be 2. `MixedTraffic` needs over 8.4 MB of bulk writes in 250 ms, and gets 4.1 MB with 32 KiB (it was 5.9) and exactly 8.4 with 256 KiB (it passed). None is diagnosed.
+- A retry still sends its data again. In `restore-storm` that is 30 to 130 retries a second, about as many bytes as the bulk writes that complete. Withholding the R2T would need the front end
+  to predict the wait, and most of these waits are just above 150 ms.
+- Without batteries, appends at depth 1 that need commits within 6.7 ms fall behind beside bulk writes (KI-54).
+- Bulk writes yield only to a backlog on their own controller.
+- Urgent destage does not yield to a backlog on its core. `backlog-after-outage` at scale 0.15 and level 4 waited 5.0 s after an outage of 2 s and a boot, and fails its pause limit.
+  Its small writes need nearly all of what the drives carry for a solo controller. `small-writes-fall-behind-restore` and `restore-beside-oltp` pass, with small waits of up to 387 and 209 ms outside an outage.
+- If many equal hosts overload the array with small writes, none of them is ahead of its share, and a light host waits as long as they do.
+- Large writes wait up to 830 ms where the collector is the limit, and about 600 ms beyond an outage in 1 of 30 seeds.
+- With level 3 or 4 as its format, `MixedTraffic` gets less than the 80% of the drives' raw rate that it demands, since it does not count metadata or parity.

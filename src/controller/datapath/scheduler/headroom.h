@@ -16,6 +16,7 @@
 
 namespace dyad {
 
+// No write waits.
 constexpr double ample_headroom = 1;
 
 // Returns Duration::max() below the class's zone.

@@ -19,11 +19,11 @@ constexpr size_t contended_queue_length = 8;
 // Beyond that, volumes take turns, so that one deep queue does not set the wait of all others.
 constexpr Duration max_backlog_priority = 150ms;
 
-// A small write that has waited this long is part of a backlog, and so is a small read that has
-// been in flight for this long. A read that takes over small_request_retention waits for a faulty
-// drive.
-constexpr Duration small_backlog_wait = 25ms;
-constexpr Duration small_backlog_read_latency = 10ms;
+// A small request that is delayed this long is part of a backlog, most of which is in its host's
+// own queue. A read that takes over small_request_retention waits for a faulty drive instead.
+constexpr Duration small_backlog_wait = 10ms;
+// Background jobs yield much earlier, since no host waits for them.
+constexpr Duration contended_read_latency = 2ms;
 // Large requests wait up to this priority for a backlog, or for space on the drives.
 constexpr Duration max_deferred_priority = 400ms;
 // A bulk write that waits for the cache still gets (priority / full_share_priority)^2 of the spare
@@ -89,11 +89,13 @@ bool ResourceScheduler::tick(const SchedulerSample& sample, TimePoint now) {
   destage_bytes_per_second_ =
       std::max(written_.get_bytes_per_second(), released_.get_bytes_per_second());
   small_writes_.publish_count(small_write_bytes_, elapsed);
-  const Duration read_latency =
-      read_probe_.get_in_flight_bytes() > 0 ? now - read_probe_time_ : 0ms;
-  small_backlogs_.publish_flag(
-      sample.small_write_wait + drive_windows_[0].get_queueing_time() >= small_backlog_wait ||
-      (read_latency >= small_backlog_read_latency && read_latency < small_request_retention));
+  const bool has_read_probe =
+      read_probe_.get_in_flight_bytes() > 0 && now - read_probe_time_ < small_request_retention;
+  const Duration read_latency = has_read_probe ? now - read_probe_time_ : 0ms;
+  const Duration write_wait = sample.small_write_wait + drive_windows_[0].get_queueing_time() +
+                              link_windows_[0].get_queueing_time();
+  small_backlogs_.publish_flag(std::max(write_wait, read_latency) >= small_backlog_wait);
+  has_waited_ |= small_backlogs_.get_term() > 0 || read_latency >= contended_read_latency;
   drive_windows_[1].adopt_base_latency(drive_windows_[0]);
   if (!sample.is_journaling) {  // The next takeover starts with a rate that the drives have shown.
     drive_windows_[0].restart(static_cast<uint64_t>(written_.get_bytes_per_second() *
@@ -103,9 +105,8 @@ bool ResourceScheduler::tick(const SchedulerSample& sample, TimePoint now) {
   bool has_published = large_pacer_.tick();
   has_published |= excess_pacer_.tick();
   // Jobs also yield to a backlog on a core, so their shares must not be 0 while the drives idle.
-  has_published |=
-      background_.tick(std::exchange(has_waited_, false) || small_backlogs_.get_term() > 0,
-                       sample.drive_cost + arrived_small_bytes_, elapsed, now);
+  has_published |= background_.tick(std::exchange(has_waited_, false),
+                                    sample.drive_cost + arrived_small_bytes_, elapsed, now);
   return has_published || small_backlogs_.get_term() > 0;
 }
 

@@ -97,7 +97,7 @@ class ResourceScheduler {
   TimePoint tick_time_;
   uint64_t round_large_bytes_ = 0;
   SharedPacer* charged_pacer_ = nullptr;  // Of the request that was checked last.
-  bool has_waited_ = false;               // For the drives, since the last tick.
+  bool has_waited_ = false;  // In a way that background jobs prolong, since the last tick.
 
   HostShares small_shares_;
   HostShares large_shares_;
