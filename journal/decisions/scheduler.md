@@ -156,7 +156,7 @@ With a cap of 1/128 of the cache for each partition, the longest wait was 218 ms
 
 ### The window of large writes on the drives
 
-The journal may gather a group for 4 ms, which the window takes for queueing. So it stays at 64 KiB, although the drives have room. A higher target helps bulk, and hurts appends at depth 1.
+The journal may gather a group for 4 ms, which the window takes for queueing. So it stayed at 64 KiB, although the drives had room. A higher target helps bulk, and hurts appends at depth 1.
 At scale 0.15 without batteries:
 
 | Target | `restore-storm`: bulk MB/s, small p99 | `log-appends`: bulk MB/s, longest small wait |
@@ -164,6 +164,9 @@ At scale 0.15 without batteries:
 | 2 ms | 48; 21 ms | 48; 1.9 s |
 | 4 ms | 69; 26 ms | 51; 5.7 s |
 | 6 ms | 77; 31 ms | 52; 9.3 s |
+
+Instead, the journal now ends its gathering at 16 records while a large write waits for the window. In the simulator, on drives of 200 MiB/s beside 4,000 small writes a second, bulk rose from 31 to 90 MiB/s,
+and the small writes' mean wait from 2.9 to 3.1 ms. One pair of real runs was inconclusive: `restore-storm` improved and `log-appends` got worse, but their p99 without bulk already differed by up to 2.7 times.
 
 ### Wrong guesses of the second version
 

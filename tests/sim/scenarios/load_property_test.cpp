@@ -296,6 +296,30 @@ TEST_P(CollectionProperty, SmallWritesDoNotWaitForSpaceThatBulkWritesUse) {
   EXPECT_TRUE(is_journaled || percent < 70) << "the collector has not been the limit";
 }
 
+TEST(JournaledBulk, DoesNotWaitForTheGatheringOfGroupsOnIdleDrives) {
+  Random random(1);
+  ArrayOptions options = draw_load_options(store_format_level, 1, random);
+  options.shard_count = 1;
+  options.enclosure = {.max_storage_delay = 500us, .write_bytes_per_second = 200 * mib};
+  options.store.geometry->max_fragment_bytes = 64 * kib;
+  options.store.geometry->unit_bytes = mib;
+  options.transfer_limit_bytes = mib;
+  for (ControllerNodeOptions& controller : options.controllers) {
+    controller.battery_backed = false;
+  }
+  LoadScenario scenario(options);
+  const RandomLoad small(scenario.array, 0,
+                         {.volume_ids = {1}, .written_bytes_per_second = 16 * mib});
+  ASSERT_OK(scenario.array.run_for(300ms));
+  const Duration unloaded_wait = small.find_longest_wait({});
+  const RandomLoad bulk(scenario.array, 1,
+                        {.volume_ids = {3}, .length_bytes = 512 * kib, .max_depth = 2});
+  const Duration start_time = scenario.get_time();
+  ASSERT_OK(scenario.array.run_for(1s));
+  EXPECT_GT(bulk.count_written_bytes(start_time), 60 * mib);
+  EXPECT_LT(small.find_longest_wait(start_time), 2 * unloaded_wait);
+}
+
 std::string name_parameters(const testing::TestParamInfo<LoadProperty::ParamType>& info) {
   return std::to_string(std::get<1>(info.param));
 }

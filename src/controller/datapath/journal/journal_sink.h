@@ -32,6 +32,8 @@ class JournalSink {
 
   // Submits new records. Returns whether some are left for a later call, or are unmarked.
   virtual bool poll() = 0;
+  // Call it while a large write waits for the commit of earlier ones.
+  virtual void note_waiting_bulk() {}
   // Starts to write a commit mark, if a durable record has none. Call it after each poll, and every
   // 10 ms.
   virtual void write_commit_mark() = 0;

@@ -28,9 +28,10 @@ Duration BackgroundJob::get_delay(TimePoint now) {
     return {};
   }
   refill_bucket(now);
-  share_bucket_.refill(share_ * jobs_.drive_rate_.get_bytes_per_second() /
-                           std::max<double>(jobs_.sharing_jobs_.get_total(), 1),
-                       now);
+  share_bucket_.refill(
+      share_ * jobs_.drive_rate_.get_bytes_per_second() /
+          static_cast<double>(std::max<uint64_t>(jobs_.sharing_jobs_.get_total(), 1)),
+      now);
   if (!must_yield()) {
     bucket_.cancel_debt();
     share_bucket_.cancel_debt();

@@ -134,6 +134,9 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
                             : ample_headroom,
       .limiter = volume.get_limiter()};
   const Decision decision = shard_.resources.check_request(demand);
+  if (decision.reason == WaitReason::drives && demand.request_class == RequestClass::large_write) {
+    owner.get_journal().get_sink().note_waiting_bulk();
+  }
   if (decision.must_wait()) {
     record_delay(volume, selection.request_class, decision);
     return make_class_mask(selection.request_class);

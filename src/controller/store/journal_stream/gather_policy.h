@@ -29,9 +29,14 @@ class GatherPolicy {
     }
   }
 
+  // Large writes wait for the commit of those that are queued, so gathering would only idle the
+  // drives.
+  void note_waiting_bulk() { is_bulk_waiting_ = true; }
+
   // Call it for each group that takes all queued records.
   void note_group(TimePoint now, uint64_t record_count) {
     interval_end_time_ = now + interval_;
+    is_bulk_waiting_ = false;
     if (now >= idle_time_) {
       const bool is_repeated = record_count > 1 && record_count == queue_depth_;
       early_group_count_ = is_repeated ? max_early_group_count : 0;
@@ -48,13 +53,15 @@ class GatherPolicy {
       return TimePoint::max();
     }
     const uint64_t full_count = early_group_count_ > 0 ? queue_depth_ : full_group_record_count;
-    return queued_count >= full_count ? TimePoint::min()
-                                      : std::min({idle_time_, load_end_time_, interval_end_time_});
+    return queued_count >= full_count || (is_bulk_waiting_ && queued_count >= slice_record_count)
+               ? TimePoint::min()
+               : std::min({idle_time_, load_end_time_, interval_end_time_});
   }
 
  private:
   // More would save little, and one volume could reach the limit of its sink while it gathers.
   static constexpr uint64_t full_group_record_count = JournalSink::max_pending_record_count / 2;
+  static constexpr uint64_t slice_record_count = 16;
   static constexpr size_t max_partial_group_count = 2;
   // The next group gathers again, to detect a higher load.
   static constexpr uint32_t max_early_group_count = 16;
@@ -66,6 +73,7 @@ class GatherPolicy {
   TimePoint interval_end_time_ = TimePoint::min();
   uint64_t queue_depth_ = 0;  // The size of the last group that waited for idle_timeout_.
   uint32_t early_group_count_ = 0;
+  bool is_bulk_waiting_ = false;
 };
 
 }  // namespace dyad::journal_stream

@@ -31,6 +31,10 @@ class GroupAppender {
   // Queues the records that the source's log has gained.
   void poll_source(RecordSource& source);
   void wake_sources();
+  void note_waiting_bulk() {
+    gather_policy_.note_waiting_bulk();
+    submit_call_->schedule();
+  }
   void set_bandwidth_short(bool is_short) { is_bandwidth_short_ = is_short; }
 
   // Writes one group before any waiting records. `payload` begins with a listing of

@@ -43,6 +43,7 @@ class StreamSink final : public JournalSink {
     appender_.poll_source(source_);
     return source_.submitted_lsn < source_.queued_lsn;
   }
+  void note_waiting_bulk() override { appender_.note_waiting_bulk(); }
   void write_commit_mark() override {}
 
   void check_invariants() const override {
