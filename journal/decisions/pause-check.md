@@ -62,3 +62,8 @@ window of 6 KiB with 6 ms of delay carries 1 MB/s. At that rate about half of al
 
 So while an owner has such a fault, the foreground bytes to and from the drives add their transfer time to the limit, up to 3 s. An idle stall transfers nothing and gets nothing. The seed counts as
 degraded. **This is a third respect in which the check is weaker:** those runs break promise 4 through KI-62, and the old check failed each of them. Now the third in a run does.
+
+## A bound on overloaded seeds
+
+Without any bound, their count in seeds 1 to 3,000 rose from 5 to 9 unnoticed, and an order that delays a few commands at the same throughput would pass.
+So a run again fails on that count, at 21 of 3,000. That is still looser than the 2 of the old check.

@@ -139,8 +139,7 @@ bool check_drain_time(const Progress& progress) {
   return has_passed;
 }
 
-bool check_seed_count(std::string_view description, uint64_t count, uint64_t seed_count) {
-  const uint64_t max_count = 2 + seed_count / 10000;
+bool check_seed_count(std::string_view description, uint64_t count, uint64_t max_count) {
   if (count > max_count) {
     fmt::print("FAILED: {} seeds are {}, expected at most {}\n", count, description, max_count);
   }
@@ -150,12 +149,18 @@ bool check_seed_count(std::string_view description, uint64_t count, uint64_t see
 // The model does not describe a cache that is large enough to be paced.
 bool check_speed(const Progress& progress, const SeedKind& kind, uint64_t seed_count) {
   fmt::print("{} seeds used over two thirds of a pause limit\n", progress.near_limit_count.load());
+  const uint64_t max_rare_count = 2 + seed_count / 10000;
   if (kind.has_mixed_traffic) {
     return check_seed_count("overloaded or degraded",
-                            progress.overloaded_count + progress.degraded_count, seed_count);
+                            progress.overloaded_count + progress.degraded_count, max_rare_count);
   }
-  const bool has_few_degraded = check_seed_count("degraded", progress.degraded_count, seed_count);
-  return check_drain_time(progress) && has_few_degraded;
+  const bool has_few_degraded =
+      check_seed_count("degraded", progress.degraded_count, max_rare_count);
+  // The drain time does not show an unfair order. About 1 seed in 300 is overloaded, so chance
+  // exceeds this count in under 1 run of 1,000.
+  const bool has_few_overloaded =
+      check_seed_count("overloaded", progress.overloaded_count, 6 + seed_count / 200);
+  return check_drain_time(progress) && has_few_degraded && has_few_overloaded;
 }
 
 }  // namespace

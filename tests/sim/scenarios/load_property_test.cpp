@@ -252,7 +252,14 @@ TEST_P(OverloadProperty, DrivesStayNearTheirPeakAtThreeTimesThat) {
   }
   ASSERT_OK(
       scenario.array.run_for(options_.has_store() ? 0s : 6s));  // A journal pool is preallocated.
-  expect_rate_near_peak(draw_overload(), 3s);
+  constexpr Duration duration = 3s;
+  expect_rate_near_peak(draw_overload(), duration);
+  // The peak is the array's own, so an array that is slow at every load would reach it too.
+  const bool is_journaling = get_seed() % 2 == 1 || !scenario.has_batteries();
+  expect_at_least("drive_percent",
+                  scenario.measure_drive_load(scenario.small_loads, scenario.get_time() - duration,
+                                              is_journaling),
+                  100 * min_share_of_spare_capacity);
 }
 
 TEST_P(OverloadProperty, CoresStayNearTheirPeakAtThreeTimesThat) {
