@@ -131,7 +131,7 @@ Each row turns off one rule of the final version, or compares the commits before
 | A backlog begins at 10 ms instead of 25, and includes the link | The same. Then `backlog-after-outage` at scale 0.15, in its last 8 s | 95 ms; 6.6 s | 80 ms; 0.4 s |
 | The large window takes the small one's base latency | The same seeds | 130 ms | 95 |
 | Shares of hosts for large requests | The same seeds, through their events | 115 ms | 49 |
-| Retries keep their age across controllers, and are not charged again; the shares save up 100 ms | Seeds of 30 with a wait over 2 s at three times the capacity | 9 | 0 |
+| Retries keep their age across controllers, and are not charged again; the shares save up 100 ms | Seeds of 30 at level 4 with a wait over 2 s at three times the capacity | 9 | 0 |
 | The store's writes do not count against the limit of reads | A read beside a saturated journal | Over 2 s | The seed passes |
 | Large writes follow the partition's headroom | `CollectionProperty`, the longest small wait of 10 seeds | 315 ms | 74 to 120 |
 | Smaller large requests go first (with the fixed wait for a backlog) | `restore-storm` at scale 0.15 without batteries, the longest wait | 5.6 s | 1.6 s |
@@ -184,6 +184,9 @@ and the small writes' mean wait from 2.9 to 3.1 ms. One pair of real runs was in
 - Bulk writes yield only to a backlog on their own controller.
 - Urgent destage does not yield to a backlog on its core. `backlog-after-outage` at scale 0.15 and level 4 waited 5.0 s after an outage of 2 s and a boot, and fails its pause limit.
   Its small writes need nearly all of what the drives carry for a solo controller. `small-writes-fall-behind-restore` and `restore-beside-oltp` pass, with small waits of up to 387 and 209 ms outside an outage.
+- At level 3, 5 of 20 solo seeds of `OverloadProperty` have a write that waits over 2 s (KI-91). Write-throughs take 160 to 360 ms there, in one window with journaled writes that take a few, and the fast ones
+  keep it large. Counting a write-through's latency twice did not help, nor did a pause of growth after a late one. The first version had such a wait in 3 of 10 seeds of an earlier form of the test, with 0.7 s outstanding.
+- Excess writes get only a sixteenth of destage while other small writes overload the array, where the first version gave them half.
 - If many equal hosts overload the array with small writes, none of them is ahead of its share, and a light host waits as long as they do.
 - Large writes wait up to 830 ms where the collector is the limit, and about 600 ms beyond an outage in 1 of 30 seeds.
 - With level 3 or 4 as its format, `MixedTraffic` gets less than the 80% of the drives' raw rate that it demands, since it does not count metadata or parity.

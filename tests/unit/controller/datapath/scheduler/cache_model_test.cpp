@@ -183,6 +183,7 @@ TEST_F(CacheModel, FloodLeavesItsShareToLargeWritesAndNoWaitToALightHost) {
   run_for(2s);
   EXPECT_EQ(light.longest_wait, Duration());
   EXPECT_GT(flood.started_bytes_per_second, 0.9 * 590e6);
+  EXPECT_GT(restore.started_bytes_per_second, flood.started_bytes_per_second / 64);
   EXPECT_LT(restore.longest_wait, 200ms);
 }
 
