@@ -208,6 +208,7 @@ The symptom, cause and fix of each defect.
 - [A Keep Alive shortened an association's deadline](bugs/keep-alive-shortens-deadline.md)
 - [A large write starves in a full cache](bugs/large-write-starves-in-full-cache.md)
 - [Without batteries, large writes waited for seconds](bugs/large-writes-starve-on-slow-syncs.md)
+- [A late marker passed the root of the next holder](bugs/late-volume-marker.md)
 - [An unknown field was accepted](bugs/lax-input.md)
 - [Requests that their owner delays shared the forwarding window](bugs/limit-delays-forwarded-bulk-reads.md)
 - [A limited volume's in-capsule writes pause their connection (partly fixed)](bugs/limit-delays-other-volume.md)
@@ -320,7 +321,6 @@ The symptom, cause and fix of each defect.
 - [A stale directive restarted the enclosure twice](bugs/stale-directive-restarts-service.md)
 - [A stale copy of a map node read as zeros](bugs/stale-map-copy-reads-zeros.md)
 - [A new holder accepted a root from before a checkpoint](bugs/stale-root-accepted.md)
-- [A late marker passed the root of the next holder](bugs/late-volume-marker.md)
 - [A stale second table copy lost blocks that earlier firmware had written](bugs/stale-table-copy-loses-old-firmware-writes.md)
 - [A stalled rollback had no journal](bugs/stalled-rollback-ends-journal.md)
 - [A stalled volume's discards filled the journal pool](bugs/stalled-volume-discards-fill-pool.md)

@@ -3,9 +3,8 @@
 // Invariants:
 // - A volume in the store is given only to the boot that holds its partition after the transaction.
 // - When a partition changes its holder, each of its volumes moves with it or is offline. An
-// offline
-//   volume keeps its reservation, so another cache stays eligible. If that names a running boot,
-//   the boot has been fenced, and exits.
+//   offline volume keeps its reservation, so another cache stays eligible. If that names a running
+//   boot, the boot has been fenced, and exits.
 // - An idle partition, whose holder holds none of its volumes, is taken without a fence or a drain.
 #pragma once
 

@@ -21,8 +21,8 @@ class EnclosureWitness {
 
   // `expected` is a result of get_known_summary from before the enclosure produced `present`. The
   // first enclosure that holds an array defines the identity. A process that was refused stays
-  // refused, since
-  // a controller with a blank cache can advance its counters. Release 1.2.0 has no `boot_id`.
+  // refused, since a controller with a blank cache can advance its counters. Release 1.2.0 has no
+  // `boot_id`.
   Status verify_enclosure(const StoreSummary& expected, StoreSummary present,
                           uint16_t protocol_version, BootId boot_id);
   // Checks the last accepted enclosure against a position that an earlier boot has stored.

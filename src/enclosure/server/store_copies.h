@@ -13,11 +13,9 @@ uint32_t count_required_copies(const DriveUse& use);
 // Keeps copies of the store on the drives (store_copy_format.h), on the control reactor.
 //
 // - A commit goes to two more drives than it requires, which are the **holders**. So it waits for
-// no
-//   two drives. It takes further ones if holders fail, or while they are overdue.
+//   no two drives. It takes further ones if holders fail, or while they are overdue.
 // - A holder's log is only appended to. When it ends, another drive gets a snapshot, and the old
-// log
-//   is erased once a later commit is complete. So the last complete commit is never overwritten.
+//   log is erased once a later commit is complete. So no write replaces the last complete commit.
 // - The logs end at each start, and at each deletion of a volume, whose key they have.
 class StoreCopies {
  public:

@@ -8,10 +8,10 @@ namespace {
 
 // For the volumes that a seed creates and extends.
 constexpr uint64_t growth_bytes = 512 * kib;
-// A checkpoint writes whole rows of data and map, and a root, however few frames it frees, and it has
-// more serial steps. On the slowest hardware of the other levels, queues grow until hosts reset their
-// paths in every attempt. Without batteries the journal doubles the drives' writes, so both values
-// are larger. See journal/measurements/level-4-seeds.md.
+// A checkpoint writes whole rows of data and map, and a root, however few frames it frees, and it
+// has more serial steps. On the slowest hardware of the other levels, queues grow until hosts reset
+// their paths in every attempt. Without batteries the journal doubles the drives' writes, so both
+// values are larger. See journal/measurements/level-4-seeds.md.
 constexpr uint64_t drive_rate_factor = 4;
 constexpr uint64_t min_store_cache_bytes = 128 * kib;
 constexpr uint64_t journaled_drive_rate_factor = 8;
