@@ -18,13 +18,6 @@ DriveMask select_devices(const wire::StoreConfig& store, DriveMask drives) {
   return devices;
 }
 
-Status check_store_exists(const wire::ArrayConfig& config) {
-  return config.has_store() ? Status()
-                            : make_error(StatusCode::kFailedPrecondition,
-                                         "this needs format level 4, but the array has level {}",
-                                         config.format_level());
-}
-
 Status check_drive_index(const wire::ArrayConfig& config, uint32_t drive_index) {
   RETURN_IF_ERROR(check_store_exists(config));
   return drive_index < drive_count
@@ -58,6 +51,13 @@ Status apply_drive_change(wire::ArrayConfig& config, wire::StoreConfig changed,
 }
 
 }  // namespace
+
+Status check_store_exists(const wire::ArrayConfig& config) {
+  return config.has_store() ? Status()
+                            : make_error(StatusCode::kFailedPrecondition,
+                                         "this needs format level 4, but the array has level {}",
+                                         config.format_level());
+}
 
 DriveMask select_failed_drives(const wire::StoreConfig& store) {
   return select_drives([&](uint32_t index) { return get_drive(store, index).failed(); });

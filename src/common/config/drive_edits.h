@@ -14,6 +14,9 @@
 
 namespace dyad {
 
+// Fails with kFailedPrecondition below format level 4.
+Status check_store_exists(const wire::ArrayConfig& config);
+
 DriveMask select_failed_drives(const wire::StoreConfig& store);
 // Returns a predicate such as "has failed", for a drive that is out of use.
 std::string_view describe_failure(const wire::DriveConfig& drive);

@@ -1,16 +1,13 @@
 #include "common/config/pool_growth.h"
 
 #include "common/base/units.h"
+#include "common/config/drive_edits.h"
 #include "common/config/store_edits.h"
 
 namespace dyad {
 
 Status grow_pool(wire::ArrayConfig& config, uint64_t drive_bytes) {
-  if (!config.has_store()) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "this needs format level 4, but the array has level {}",
-                      config.format_level());
-  }
+  RETURN_IF_ERROR(check_store_exists(config));
   const uint64_t present_bytes = config.store().drive_bytes();
   const uint64_t region_bytes = get_store_geometry(config.store()).get_region_bytes();
   const uint64_t max_bytes = max_region_count * region_bytes;

@@ -2,7 +2,7 @@
 #include <list>
 
 #include "common/config/array_config.h"
-#include "sim/scenarios/random_load.h"
+#include "sim/scenarios/load_scenario.h"
 
 namespace dyad::sim {
 namespace {
@@ -59,11 +59,7 @@ struct CongestionScenario : IdleScenario {
   Duration measure_longest_wait(Duration duration) {
     const Duration start_time = get_time();
     EXPECT_OK(array.run_for(duration));
-    Duration wait{};
-    for (const RandomLoad& load : loads) {
-      wait = std::max(wait, load.find_longest_wait(start_time));
-    }
-    return wait;
+    return find_longest_wait(loads, start_time);
   }
 
   Status stop_and_check_history() {

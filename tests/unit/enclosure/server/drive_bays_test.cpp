@@ -32,6 +32,14 @@ class Bays : public EnclosureTest {
     return commit_transaction({{system_volume_id, make_system_volume(use_)}}).status();
   }
 
+  void verify_grant_survives_store_loss() {
+    ASSERT_OK(grant_extent());
+    stop_enclosure();
+    std::filesystem::remove(store_path_);
+    restart_enclosure();
+    EXPECT_EQ(read_table().reservations.at(first_partition_id).extents, partition_.extents);
+  }
+
   Status fail_drive(uint32_t index) {
     use_.mutable_drives(static_cast<int>(index))->set_is_unused(true);
     return commit_use();
@@ -159,22 +167,14 @@ TEST_F(Bays, DoNotCountUnusedDrivesAmongTheTwo) {
     ASSERT_OK(fail_drive(index));
   }
   set_faults(DriveFault::hung, {2, 8, 18, 3, 4});
-  ASSERT_OK(grant_extent());
-  stop_enclosure();
-  std::filesystem::remove(store_path_);
-  restart_enclosure();
-  EXPECT_EQ(read_table().reservations.at(first_partition_id).extents, partition_.extents);
+  verify_grant_survives_store_loss();
 }
 
 TEST_F(Bays, CountTheDrivesOfOneDeviceOnce) {
   use_ = make_drive_use(bay_drive_bytes, 6);
   ASSERT_OK(commit_use());
   set_faults(DriveFault::hung, {0, 6, 12, 18, 1, 7, 13, 19});
-  ASSERT_OK(grant_extent());
-  stop_enclosure();
-  std::filesystem::remove(store_path_);
-  restart_enclosure();
-  EXPECT_EQ(read_table().reservations.at(first_partition_id).extents, partition_.extents);
+  verify_grant_survives_store_loss();
 }
 
 TEST_F(Bays, CommitWhileEveryHolderHangs) {
