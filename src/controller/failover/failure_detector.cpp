@@ -13,10 +13,10 @@ constexpr Duration reconnect_allowance = 500ms;
 // A part is the cause of a delay only if it is this many times slower than the other parts.
 constexpr int slowness_ratio = 4;
 // While a common cause of delays is likely, time counts this many times slower.
-constexpr int congestion_discount = 4;
-constexpr Duration congestion_hold_duration = 100ms;
+constexpr int overload_discount = 4;
+constexpr Duration overload_hold_duration = 100ms;
 // The mirror link's windows apply until its queue has been short for this long.
-constexpr Duration link_congestion_hold_duration = 2s;
+constexpr Duration congestion_hold_duration = 2s;
 // A queue that has a delay now can soon have this many times that delay.
 constexpr int delay_growth_ratio = 3;
 
@@ -61,10 +61,9 @@ void FailureDetector::track_thread_delays(const HealthSample& sample) {
   };
   update_maximum(own_thread_delay_, sample.data_path.thread_delay);
   update_maximum(partner_thread_delay_, mailbox_.thread_delay.value_or(Duration()));
-  remaining_congestion_ =
-      sample.is_machine_congested
-          ? congestion_hold_duration
-          : std::max(remaining_congestion_ - timeouts_.tick_interval, Duration());
+  remaining_overload_ = sample.is_machine_congested
+                            ? overload_hold_duration
+                            : std::max(remaining_overload_ - timeouts_.tick_interval, Duration());
 }
 
 void FailureDetector::track_network(const HealthSample& sample) {
@@ -92,7 +91,7 @@ bool FailureDetector::is_partner_congested() const {
 }
 
 // Returns what the network's recent delays add to each limit on silence.
-Duration FailureDetector::get_allowance() const {
+Duration FailureDetector::get_congestion_allowance() const {
   return std::clamp(delay_growth_ratio * (network_delay_ - timeouts_.tolerated_link_delay),
                     Duration(), max_congestion_allowance);
 }
@@ -105,7 +104,7 @@ NetworkReport FailureDetector::get_network_report() const {
 
 // Without the partner's own figure, its overload cannot be told from a slow link.
 bool FailureDetector::may_have_common_cause() const {
-  return remaining_congestion_ > Duration() || !mailbox_.thread_delay || !is_mailbox_current();
+  return remaining_overload_ > Duration() || !mailbox_.thread_delay || !is_mailbox_current();
 }
 
 bool FailureDetector::is_excessive(Duration delay, Duration tolerance, Duration other_delay) const {
@@ -116,7 +115,7 @@ bool FailureDetector::is_excessive(Duration delay, Duration tolerance, Duration 
 // A sum grows if its part is stalled for more than a third of the time.
 void FailureDetector::update_stall_sum(Duration& sum, bool is_stalled) const {
   const Duration elapsed = timeouts_.tick_interval;
-  const Duration increase = elapsed / (may_have_common_cause() ? congestion_discount : 1);
+  const Duration increase = elapsed / (may_have_common_cause() ? overload_discount : 1);
   sum = std::clamp(sum + (is_stalled ? increase : -elapsed / 2), Duration(), timeouts_.stall_limit);
 }
 
@@ -139,7 +138,7 @@ void FailureDetector::track_silence(const HealthSample& sample) {
   const bool is_own_thread_late = data_path.thread_delay >= timeouts_.tolerated_link_delay;
   session_.answer_wait =
       std::min(data_path.link_delay,
-               session_.answer_wait + elapsed / (is_own_thread_late ? congestion_discount : 1));
+               session_.answer_wait + elapsed / (is_own_thread_late ? overload_discount : 1));
 }
 
 void FailureDetector::track_stalls(const HealthSample& sample) {
@@ -176,11 +175,11 @@ void FailureDetector::track_mirror_queue(Duration control_delay, Duration other_
   const bool has_queue = control_delay >= min_queue_delay;
   const bool is_own_queue = control_delay >= slowness_ratio * other_delay;
   Duration& remaining = session_.remaining_congestion;
-  if (remaining_congestion_ > Duration() ||
+  if (remaining_overload_ > Duration() ||
       (has_queue && !is_own_queue && other_delay >= min_queue_delay)) {
     remaining = {};
   } else if (has_queue && is_own_queue && mirror_load_.is_busy()) {
-    remaining = link_congestion_hold_duration;
+    remaining = congestion_hold_duration;
   } else {
     remaining = std::max(remaining - timeouts_.tick_interval, Duration());
   }
@@ -197,13 +196,13 @@ Status FailureDetector::judge_session() const {
           ? timeouts_.shard_timeout
           : timeouts_.channel_timeout;
   if (std::min(session_.control_silence, other_silence) >= get_silence_limit() ||
-      session_.control_silence >= control_timeout + get_allowance()) {
+      session_.control_silence >= control_timeout + get_congestion_allowance()) {
     return make_verdict("no heartbeat", session_.control_silence);
   }
   if (has_mailbox_failed()) {
     return make_error(StatusCode::kDeadlineExceeded, "the partner's heartbeat mailbox has stalled");
   }
-  if (session_.answer_wait > timeouts_.shard_timeout + get_allowance()) {
+  if (session_.answer_wait > timeouts_.shard_timeout + get_congestion_allowance()) {
     return make_verdict("a shard of the partner has not answered", session_.answer_wait);
   }
   // Without the enclosure, a slow mirror is the only way to commit.
@@ -318,7 +317,8 @@ bool FailureDetector::is_mailbox_current() const {
 }
 
 bool FailureDetector::has_mailbox_failed() const {
-  return mailbox_silence_ >= timeouts_.channel_timeout + get_allowance() || is_mailbox_slow_;
+  return mailbox_silence_ >= timeouts_.channel_timeout + get_congestion_allowance() ||
+         is_mailbox_slow_;
 }
 
 bool FailureDetector::has_partner_stalled() const {

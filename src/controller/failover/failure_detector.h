@@ -125,8 +125,10 @@ class FailureDetector {
   void track_network(const HealthSample& sample);
   void track_mailbox_lateness(Duration interval, int heartbeat_count);
   bool is_partner_congested() const;
-  Duration get_allowance() const;
-  Duration get_silence_limit() const { return timeouts_.failure_timeout + get_allowance(); }
+  Duration get_congestion_allowance() const;
+  Duration get_silence_limit() const {
+    return timeouts_.failure_timeout + get_congestion_allowance();
+  }
   void track_starvation(const HealthSample& sample);
   bool may_have_common_cause() const;
   bool is_excessive(Duration delay, Duration tolerance, Duration other_delay) const;
@@ -159,7 +161,7 @@ class FailureDetector {
   Duration network_delay_{};  // Of sustained delays. It decays within seconds, not ticks.
   Duration own_thread_delay_{};
   Duration partner_thread_delay_{};
-  Duration remaining_congestion_{};
+  Duration remaining_overload_{};
 
   Duration starvation_sum_{};  // As the session's sums. A starved partner may keep no session.
 
