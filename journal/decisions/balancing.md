@@ -9,5 +9,5 @@ the other four 64 to 87%. Those two also served a third of the host connections,
 
 ## The question for a 32-core machine
 
-The machine on which this was written is shared, so it cannot run `scenarios/mixed/` at full size. Where are the limits at that size: which workloads miss the
-targets, for which cause, and is any core still saturated while others idle? One machine of 32 cores answers that.
+A busy 32-core VM cannot run `scenarios/mixed/` at full size. Where are the limits at that size: which workloads miss the
+targets, for which cause, and is any core still saturated while others idle? An idle one answers that.
