@@ -2,6 +2,7 @@
 
 #include "common/config/drive_edits.h"
 #include "common/format/volume_layout.h"
+#include "support/store/eager_adoption.h"
 
 namespace dyad::sim {
 namespace {

@@ -3,8 +3,8 @@
 //   PacedJob job(context);
 //   job.set_share(0.25);  // Or set_goal, or both.
 //   for (...) {
-//     const PacedStep step = co_await job.begin_step(compute_drive_cost(command_count,
-//     byte_count)); co_await ...;  // The step's commands.
+//     const PacedStep step = co_await job.begin_step(compute_drive_cost(commands, bytes));
+//     co_await ...;  // The step's commands.
 //   }
 //
 // Several tasks may share a job. A step should be about one stripe, and its task should wait for it

@@ -4,6 +4,7 @@
 
 #include "model_array.h"
 #include "support/seed_count.h"
+#include "support/store/eager_adoption.h"
 
 namespace dyad {
 namespace {
