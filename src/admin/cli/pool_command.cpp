@@ -67,7 +67,7 @@ void add_pool_scrub_command(const Command& parent) {
 
 std::string summarize_pool(const Json& pool) {
   return fmt::format(
-      "{} used and {} provisioned of {} usable, overcommitment {}, tolerates {} drive failures",
+      "{} used and {} provisioned of {} usable, overcommitment {}, tolerates {} drive failure(s)",
       format_size_member(pool, "used_bytes"), format_size_member(pool, "provisioned_bytes"),
       format_size_member(pool, "usable_bytes"), pool.at("overcommit") == true ? "on" : "off",
       format_member(pool, "tolerated_drive_failures"));
