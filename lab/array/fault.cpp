@@ -188,6 +188,9 @@ Status inject_fault(const LabArray& array, const Fault& fault) {
       RETURN_IF_ERROR(check_running(array, fault.nodes));
       return overwrite_cache(array.get_layout(), to_slot(fault.nodes.front()));
     case FaultKind::copy_drives:
+      if (!array.is_running(Node::enclosure)) {
+        return copy_drives_to_spare(array.get_layout());
+      }
       RETURN_IF_ERROR(array.kill_nodes(fault.nodes));
       RETURN_IF_ERROR(copy_drives_to_spare(array.get_layout()));
       return start_nodes(array, fault.nodes);

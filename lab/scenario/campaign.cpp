@@ -150,7 +150,10 @@ class CycleWriter {
   // The enclosure runs on blank drives, or on a copy from before a takeover.
   void add_drive_swap() {
     if (draw_one_in(2)) {
-      add_fault("copy-drives enclosure");
+      // The copy takes as long as the files are large, which is no pause of the array's.
+      add_fault("kill enclosure");
+      add_step("copy-drives enclosure");
+      add_step("restart enclosure");
       add_step("wait serving");
       add_detection_delay();
       add_crash();

@@ -21,8 +21,14 @@ bool FaultModel::apply_fault(const lab::Fault& fault) {
   if (fault.has_drive_target()) {
     return fault.kind != FaultKind::repair_drive;
   }
+  if (fault.kind == FaultKind::copy_drives && is_enclosure_killed_) {
+    return false;
+  }
   bool is_failure = false;
   for (const lab::Node node : fault.nodes) {
+    if (node == lab::Node::enclosure) {
+      is_enclosure_killed_ = fault.kind == FaultKind::kill;
+    }
     is_failure |= fault.kind != FaultKind::resume && is_responsive(node);
     if (fault.stops_nodes()) {
       stopped_nodes_.insert(node);

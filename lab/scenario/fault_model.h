@@ -23,6 +23,7 @@ class FaultModel {
 
  private:
   std::set<lab::Node> stopped_nodes_;  // Killed or paused.
+  bool is_enclosure_killed_ = false;   // A copy of its drives then does not restart it.
   std::set<lab::Node> blank_nodes_;
   std::set<std::string> cut_links_;
 };

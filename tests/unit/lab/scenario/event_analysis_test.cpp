@@ -105,6 +105,13 @@ TEST(FaultModel, RequiresServiceFromEitherRestartedController) {
   EXPECT_TRUE(apply_faults({{"restart", "b"}}, model).is_service_required());
 }
 
+TEST(FaultModel, CopyOfDrivesRestartsOnlyAnEnclosureThatWasRunning) {
+  EXPECT_FALSE(
+      apply_faults({{"kill", "enclosure"}, {"copy-drives", "enclosure"}}).is_service_required());
+  EXPECT_TRUE(apply_faults({{"swap-drives", "enclosure"}, {"copy-drives", "enclosure"}})
+                  .is_service_required());
+}
+
 TEST(FaultModel, RequiresServiceFromSpareOnlyAfterRedundancy) {
   FaultModel model = apply_faults({{"replace", "a"}});
   EXPECT_FALSE(apply_faults({{"kill", "b"}}, model).is_service_required());
