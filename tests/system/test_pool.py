@@ -27,8 +27,8 @@ def test_sizes_exceed_the_usable_capacity_only_with_overcommitment(lab):
     lab.create(**STORE_OPTIONS)
     pool = lab.get_status()["pool"]
     assert pool["raw_bytes"] == 48 * GIB
-    # Each of two partitions takes 1 MiB of a drive for its roots, 4 for a region and 32 to work in.
-    data_bytes = 23 * (2 * GIB - 2 * 37 * MIB) * 10 / 12
+    # Each of two partitions takes 1 MiB of a drive for its roots, and 32 to work in.
+    data_bytes = 23 * (2 * GIB - 2 * 33 * MIB) * 10 / 12
     assert pool["usable_bytes"] == pytest.approx(0.8 * (data_bytes - 3 * GIB / 16), abs=4096)
     assert (pool["tolerated_drive_failures"], pool["unconverted_bytes"]) == (2, 0)
 

@@ -14,6 +14,9 @@ namespace {
 
 constexpr size_t key_check_value_bytes = 8;
 constexpr uint64_t usable_percent = 80;
+// The rest also covers partly used regions, up to this part of a drive. At worst, a full pool's
+// segments are then 82% live.
+constexpr uint64_t slack_region_divisor = 40;
 // Of each partition: its open segments, its shortest journal, the reserves of rule S9 and the least
 // headroom, which it keeps even if a device fails.
 constexpr uint64_t working_segment_count = 64;
@@ -30,14 +33,17 @@ std::vector<uint32_t> count_drives_by_device(const wire::StoreConfig& store) {
 }
 
 // Returns how much of each drive is left beside the partitions' roots and working space. Each may
-// also have most of one region that it does not need.
+// also have most of one region that it does not need, which counts beyond slack_region_divisor.
 uint64_t compute_shared_drive_bytes(const wire::StoreConfig& store) {
   const StoreGeometry geometry = get_store_geometry(store);
   const uint64_t working_bytes = working_segment_count * geometry.unit_bytes *
                                  (geometry.data_width + geometry.parity_count) / drive_count;
-  const uint64_t partition_bytes =
-      geometry.get_root_extent_bytes() + geometry.get_region_bytes() + working_bytes;
-  return subtract_saturating(store.drive_bytes(), store.partitions_size() * partition_bytes);
+  const uint64_t partition_count = store.partitions_size();
+  const uint64_t idle_region_bytes = subtract_saturating(
+      partition_count * geometry.get_region_bytes(), store.drive_bytes() / slack_region_divisor);
+  return subtract_saturating(
+      store.drive_bytes(),
+      partition_count * (geometry.get_root_extent_bytes() + working_bytes) + idle_region_bytes);
 }
 
 // Returns what the drives hold without parity, after the failure of the largest device.

@@ -120,8 +120,10 @@ TEST_F(StoreEdits, ARequestedOwnerNeverMovesOtherVolumes) {
 }
 
 TEST_F(StoreEdits, UsableCapacityExcludesParityOneDeviceWorkingSpaceAndThreeCaches) {
-  // Each of four partitions has a root extent, a region and 64 segments of 12 units.
-  constexpr uint64_t shared_bytes = test_store_drive_bytes - 4 * (64 * kib + mib + 2 * mib);
+  // Each of four partitions has a root extent, a region and 64 segments of 12 units. The slack
+  // covers regions of up to 2.5% of a drive.
+  constexpr uint64_t shared_bytes =
+      test_store_drive_bytes - 4 * (64 * kib + mib + 2 * mib) + test_store_drive_bytes / 40;
   const auto get_expected_bytes = [](uint64_t data_bytes) {
     return round_down((data_bytes - 3 * mib) * 4 / 5, page_bytes);
   };
