@@ -1,6 +1,7 @@
 // More drives are destroyed than the parity covers, and an operator accepts the loss.
 #include "common/config/drive_edits.h"
 #include "common/config/volume_edits.h"
+#include "controller/store/format/partition_assignment.h"
 #include "sim/scenarios/drive_fault_scenario.h"
 
 namespace dyad::sim {
@@ -264,6 +265,28 @@ TEST_F(ThirdFailure, UnreadableSectorsBesideTwoAbandonedDrivesLoseOnlyTheirRows)
   EXPECT_EQ(read_lost_blocks(), lost);
   EXPECT_GT(lost.size(), 0);
   EXPECT_LT(lost.size(), volume_block_count);
+}
+
+TEST_F(ThirdFailure, ReadThatWaitsAloneHasANamedCause) {
+  const auto get_wait_mask = [this] {
+    const ArrayView view = a.get_control_plane()->get_view();
+    return view.controllers[0].report.store().wait_cause_mask() |
+           view.controllers[1].report.store().wait_cause_mask();
+  };
+  restart_controllers();
+  ASSERT_OK(array.wait_until_settled());
+  ASSERT_OK(array.run_for(2s));
+  fail_drives(0b1111'1111);
+  // It times out on the first block that needs three of the drives.
+  ASSERT_FALSE(std::ranges::all_of(contents, [this](const auto& entry) {
+    return array.read_block({entry.first.first, entry.first.second}).ok();
+  }));
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_EQ(get_wait_mask(), 1U << static_cast<uint32_t>(WaitCause::failed_drives));
+    ASSERT_OK(array.run_for(70ms));
+  }
+  fail_drives({});
+  EXPECT_OK(array.poll_until([&] { return get_wait_mask() == 0; }, 1s));
 }
 
 TEST_F(ThirdFailure, NothingIsLostIfTheDrivesReturn) {

@@ -57,7 +57,9 @@ class PartitionStore {
   // Call it regularly: it is also how the partition asks for regions, and returns them.
   PartitionProgress get_progress();
   bool is_open() const { return is_open_; }
-  bool is_waiting_for(WaitCause cause) const { return context_.is_waiting_for(cause); }
+  bool is_waiting_for(WaitCause cause) const {
+    return context_.is_waiting_for(cause) || reads_.awaits_retry(cause);
+  }
 
   // As ShardStorage::open_volume, at any time. `assignment.store` has a value, and `marker` is that
   // of the volume's epoch. The result must not outlive this object.

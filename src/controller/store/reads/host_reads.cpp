@@ -202,6 +202,10 @@ void HostReads::cancel_reads(const VolumeReader& reader) {
   }
 }
 
+bool HostReads::awaits_retry(WaitCause cause) const {
+  return services_.context.reactor.get_time() < retry_end_times_[static_cast<size_t>(cause)];
+}
+
 void HostReads::expire_reads() {
   const StoreContext& context = services_.context;
   const bool is_blocked = context.is_waiting_for(WaitCause::failed_drives) ||
@@ -211,6 +215,11 @@ void HostReads::expire_reads() {
       context.reactor.get_time() - (context.drives.is_connected() ? connected_timeout : Duration());
   while (!active_reads_.empty() && active_reads_.front()->start_time <= expired_start_time) {
     Read& read = *active_reads_.front();
+    for (size_t index = 0; index < wait_cause_count; ++index) {
+      if (is_blocked && context.wait_counts[index] > 0) {
+        retry_end_times_[index] = context.reactor.get_time() + blocked_retry_time;
+      }
+    }
     read.task.reset();
     end_read(read, ReadOutcome::unavailable);
   }

@@ -20,6 +20,8 @@ class HostReads {
   // retries.
   static constexpr Duration blocked_read_timeout = 100ms;
   static constexpr Duration read_timeout = 1s;
+  // Within this time, the retry of a blocked read is blocked again.
+  static constexpr Duration blocked_retry_time = 3 * blocked_read_timeout;
 
   explicit HostReads(const BlockServices& services);
   HostReads(const HostReads&) = delete;
@@ -30,6 +32,8 @@ class HostReads {
   void open() { is_open_ = true; }
   // The result must not outlive this object or `volume`.
   std::unique_ptr<StoreReader> create_reader(StoredVolume& volume, StoreReadHandler& handler);
+  // A blocked read's NamedWait ends with its timeout, but its host still waits for `cause`.
+  bool awaits_retry(WaitCause cause) const;
 
  private:
   class VolumeReader;
@@ -49,6 +53,7 @@ class HostReads {
   const BlockServices services_;
   const std::unique_ptr<Timer> expiry_timer_;
   bool is_open_ = false;
+  std::array<TimePoint, wait_cause_count> retry_end_times_{};
   std::vector<std::unique_ptr<Read>> reads_;
   std::vector<Read*> free_reads_;
   IntrusiveList<Read, std::identity> active_reads_;  // Oldest first.
