@@ -210,6 +210,25 @@ TEST_F(ManySegmentRebuildTest, ReplacesOneDriveWhileAnotherIsRebuilt) {
   EXPECT_OK(verify_without_drives(4, 17));
 }
 
+TEST_F(ManySegmentRebuildTest, ReplacesDriveDuringItsOwnRebuild) {
+  faults.fill({.extra_read_delay = 20ms});
+  ASSERT_OK(fail_drive(3));
+  ASSERT_OK(array.poll_until(
+      [&] {
+        return std::ranges::none_of(get_store().partitions(),
+                                    &wire::PartitionConfig::changed_drive_mask);
+      },
+      5s));
+  ASSERT_EQ(count_tolerated(), 1);
+  corrupt_drive(3);
+  faults[3] = {};
+  ASSERT_OK(administrator.wait_for_result(administrator.replace_drive(3)));
+  faults.fill({});
+  ASSERT_OK(wait_until_rebuilt());
+  EXPECT_EQ(run_scrub(), std::pair(0UL, 0UL));
+  EXPECT_OK(verify_without_drives(4, 5));
+}
+
 TEST_F(ManySegmentRebuildTest, DriveThatReturnsAfterItsRebuildCausesNoScrubError) {
   ASSERT_OK(fail_drive(3));
   ASSERT_OK(fail_drive(16));
@@ -350,6 +369,25 @@ TEST_F(JournaledRebuildTest, ScrubLeavesNoRecordOrRootOnCorruptPages) {
   EXPECT_EQ(run_scrub().second, 0);
   EXPECT_EQ(sum_scrub_results(get_store()).skipped_segment_count(), 0);
   EXPECT_OK(verify_without_drives(2, 17));
+}
+
+// The write hole of RAID 6. Stripes are in flight at each power loss.
+TEST_F(JournaledRebuildTest, TornStripesCostNoEarlierDataWithoutTwoDrives) {
+  workload.start();
+  for (uint32_t index = 0; index < drive_count; index += 4) {
+    ASSERT_OK(run_under_load(array.get_simulation().get_random().draw_duration(5ms, 50ms)));
+    a.cut_power();
+    b.cut_power();
+    array.get_enclosure().cut_power();
+    faults.fill({});
+    faults.at(index) = faults.at(index + 1) = failed_drive;
+    array.get_enclosure().start();
+    a.start();
+    b.start();
+    ASSERT_OK(array.wait_until_settled());
+    ASSERT_OK(workload.read_all_volumes());
+  }
+  EXPECT_OK(workload.stop_and_verify());
 }
 
 // Each segment has a column on each of 12 devices, so none is left for a spare unit.

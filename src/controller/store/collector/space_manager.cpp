@@ -265,10 +265,13 @@ RoundLimits SpaceManager::make_limits(VictimPolicy policy, double max_utilizatio
 }
 
 Task<> SpaceManager::run_collection() {
-  for (;;) {
+  for (bool is_rebuild_turn = false;;) {
     co_await context_.condition.wait_until([this] { return is_collection_due_; });
     is_collecting_ = true;
-    if (needs_headroom()) {
+    // A flood of writes always needs more headroom, so a rebuild gets every second round.
+    is_rebuild_turn = !is_rebuild_turn && context_.assignment.is_degraded && needs_evacuation() &&
+                      plan_.headroom_page_count >= plan_.min_headroom_page_count;
+    if (needs_headroom() && !is_rebuild_turn) {
       co_await collect_for_headroom();
     } else if (needs_evacuation()) {
       co_await evacuate_region();

@@ -60,6 +60,8 @@ Task<> Rebuilder::run_rebuilds() {
     }
     hooks_.leave_degraded_segments();
     const Survey survey = co_await survey_segments();
+    // The collector's evacuations count as progress too.
+    copied_bytes_ += subtract_saturating(remaining_bytes_, survey.missing_bytes);
     remaining_bytes_ = survey.missing_bytes;
     table.set_restriping(survey.needs_restripe);
     if (missing_column_count_ != survey.max_missing_column_count) {
