@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "common/base/check.h"
 #include "common/base/log.h"
@@ -52,6 +53,9 @@ class FileDrives final : public Drives {
           device_indexes.try_emplace(medium.device_number, device_indexes.size()).first->second;
     }
     devices_.device_count = static_cast<uint32_t>(device_indexes.size());
+    while (workers_->transfers.size() < devices_.device_count) {
+      workers_->transfers.emplace_back(devices_.device_count);
+    }
     for (EventLoop* loop : is_sync_required_ ? ring_loops : std::span<EventLoop* const>()) {
       add_ring(*loop);
     }
@@ -229,10 +233,20 @@ class FileDrives final : public Drives {
     std::atomic<uint32_t> ring_transfer_count = 0;
   };
 
+  // The devices divide 32 and 12 threads, down to a minimum.
+  struct TransferPools {
+    explicit TransferPools(size_t device_count)
+        : foreground(std::max<size_t>(32 / device_count, 8)),
+          background(std::max<size_t>(12 / device_count, 4)) {}
+
+    WorkerPool foreground;
+    WorkerPool background;
+  };
+
   // Separate pools, so that no kind of work waits for a thread behind another.
   struct Workers {
-    WorkerPool foreground{32};
-    WorkerPool background{12};
+    // For each file system or block device, so that one that hangs occupies only its own threads.
+    std::deque<TransferPools> transfers;
     WorkerPool deallocation{4};
     // With a DriveUse, so that hung drives delay no other's. Each drive runs one step at a time.
     WorkerPool redundant_deallocation{drive_count};
@@ -319,8 +333,9 @@ class FileDrives final : public Drives {
   }
 
   void submit_to_worker(DriveOperation& operation) {
-    WorkerPool& transfer_pool =
-        operation.is_background ? workers_->background : workers_->foreground;
+    TransferPools& pools =
+        workers_->transfers[devices_.device_indexes[operation.range.drive_index]];
+    WorkerPool& transfer_pool = operation.is_background ? pools.background : pools.foreground;
     WorkerPool& deallocation_pool =
         drives_[operation.range.drive_index].file->get_layout() != nullptr
             ? workers_->redundant_deallocation
