@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 DYAD := build/bin/dyad
 
 .PHONY: build firmware package demo benchmark fuzz lint clean
-.PHONY: test test-packages build-tests test-known-issues test-asan test-tsan test-systemd
+.PHONY: test test-packages build-tests test-known-issues test-database test-asan test-tsan test-systemd
 .NOTPARALLEL:
 
 # Puts the programs in build/bin/.
@@ -42,6 +42,10 @@ test: test-packages
 # Runs the case of every known issue, including the slow ones. It needs root.
 test-known-issues: build-tests firmware
 	$(PYTHON) -m pytest -m '' tests/known_issues
+
+# Runs PostgreSQL in a Linux guest through drive failures and a controller swap, at format level 4.
+test-database: test-packages firmware
+	$(PYTHON) -m pytest -m slow -n 2 -rP tests/conformance/guest
 
 # Runs the unit, fuzz and simulator tests under AddressSanitizer and UndefinedBehaviorSanitizer.
 test-asan: test-packages

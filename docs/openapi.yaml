@@ -68,6 +68,7 @@ paths:
                         index: {type: integer}
                         path: {type: string}
                         health: {enum: [ok, slow, failing, unresponsive, failed]}
+                        use: {enum: [in-use, out-of-use, abandoned]}
                         latency_ms: {type: number}
                         size_bytes: {type: integer}
                         used_bytes: {type: integer}
@@ -355,7 +356,10 @@ paths:
                 type: object
                 properties:
                   name: {type: string}
-                  final: {type: boolean, description: "False during a rebuild, which may find more."}
+                  final: {type: boolean, description: "False during a rebuild, which may find more, and while more drives are faulty than the parity covers."}
+                  unlisted_loss_time:
+                    type: [string, "null"]
+                    description: When a recovery last gave up writes at unknown offsets. Blocks that were not written since can have older data, and are not listed.
                   ranges:
                     type: array
                     items: {type: object, properties: {offset_bytes: {type: integer}, length_bytes: {type: integer}}}

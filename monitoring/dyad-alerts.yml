@@ -76,7 +76,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Blocks on {{ $labels.array }} are corrupt or unreadable.
-          remedy: Restore the blocks that the controllers' logs list.
+          remedy: Run 'dyad status', which says how to list them, and restore them from a backup.
 
       - alert: DyadMediaErrors
         expr: sum by (array, volume) (increase(dyad_volume_media_errors_total[10m])) > 0

@@ -16,6 +16,7 @@ DYAD_HOST = BUILD_DIRECTORY / "bin/dyad-host"
 DYAD_IMAGE = BUILD_DIRECTORY / "bin/dyad-image"
 CURRENT_IMAGE = BUILD_DIRECTORY / "firmware/current.img"
 PREVIOUS_IMAGE = BUILD_DIRECTORY / "firmware/previous.img"
+LEVEL_4_NEXT_IMAGE = BUILD_DIRECTORY / "firmware/level-4-next.img"
 PREVIOUS_PROGRAM_DIRECTORY = BUILD_DIRECTORY / "previous/bin"
 SMALL_ARRAY_OPTIONS = {"volumes": 4, "volume_size": "16MiB", "cache_size": "64MiB"}
 
@@ -121,6 +122,10 @@ class Lab:
     def inject_fault(self, *arguments, check=True):
         return run_program(DYAD, "lab", "fault", self.directory, *arguments, check=check)
 
+    def set_drive_rate(self, rate):
+        """Caps the writes of all drives together. A rate of "0" removes the cap."""
+        run_program(DYAD, "lab", "drive-rate", self.directory, rate)
+
     def run_command(self, *arguments, check=True):
         """Runs `dyad --array DIRECTORY ARGUMENTS`."""
         return run_program(DYAD, "--array", self.directory, *arguments, check=check)
@@ -204,6 +209,22 @@ class Lab:
         return self.wait_for_status(
             lambda status: status["state"] == "redundant" and status["balanced"],
             "a redundant, balanced array",
+        )
+
+    def wait_until_drives_are_out_of_use(self, indexes):
+        def list_unused_drives():
+            drives = self.run_json("drive", "list")["drives"]
+            return [drive["index"] for drive in drives if drive["use"] != "in-use"]
+
+        wait_until(lambda: list_unused_drives() == indexes, f"drives {indexes} to be out of use")
+
+    def wait_until_protected(self):
+        return self.wait_for_status(
+            lambda status: (
+                status["pool"]["rebuild"] is None
+                and status["pool"]["tolerated_drive_failures"] == 2
+            ),
+            "tolerated_drive_failures=2",
         )
 
     def wait_until_journal_pool_is_written(self, drive_directory):

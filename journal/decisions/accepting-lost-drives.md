@@ -29,6 +29,9 @@ A narrow group is three copies. If those are on the three drives and it was the 
 older data, every block of every volume of the partition would have to give media errors. Instead a volume without a complete cache stays offline, and `dyad volume recover` asks for that
 consent separately. The flag is in the root, since the segment may be freed first.
 
+At first that recovery left no mark: `lost-blocks` then said that the volume had no lost blocks. The consent now stores its time in the volume's configuration, in the same transaction, and the list
+reports it for as long as the volume exists. A status warning was rejected, since nothing can show that every block has been restored, so it would never end.
+
 ## Failing a drive that returns garbage
 
 A count of checksum errors would fail a drive after one corruption that a scrub repairs, and lower the protection for the length of a rebuild. So a repaired page is read back, and only

@@ -3,7 +3,6 @@
 import argparse
 import json
 import os
-import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +10,8 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from firmware_images import NEW_VERSION, pack_full_image
-from lab_harness import SOURCE_DIRECTORY, run_program, wait_until
+from lab_harness import run_program, wait_until
+from manual_harness import read_code_blocks
 from package.systemd_machines import ADDRESS_SUFFIXES, Guest, Workstation, create_network
 
 UNITS = {"a": "dyad-controller", "b": "dyad-controller", "enclosure": "dyad-enclosure"}
@@ -24,13 +24,6 @@ INVENTORY = '[[array]]\nname = "ledger-01"\nprofile = "ledger-01/profile.toml"\n
 # Each login takes seconds on an emulated CPU. It is only for steps that reboot no guest.
 SHARED_SSH_CONFIGURATION = "ControlMaster auto\nControlPath ~/.ssh/%C\nControlPersist yes\n"
 HOST_DISKS = "/dev/nvme?n1 /dev/disk/by-id/dm-uuid-mpath-*"
-
-
-def read_code_blocks(page, heading):
-    """Returns the shell code blocks in one section of docs/PAGE.md."""
-    text = (SOURCE_DIRECTORY / f"docs/{page}.md").read_text()
-    section = text.partition(f"# {heading}\n")[2].partition("\n## ")[0]
-    return re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
 
 
 class Site:

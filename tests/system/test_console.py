@@ -263,9 +263,9 @@ def test_failed_drive_and_its_rebuild_show_beside_a_previous_release(make_lab, b
     lab.wait_until_writes_are_destaged(128 * 8)
 
     # At this rate, the rebuild outlasts the checks of its progress.
-    run_program(DYAD, "lab", "drive-rate", lab.directory, "100KB")
+    lab.set_drive_rate("100KB")
     lab.run_command("drive", "fail", "3")
-    wait_for_row(r"new .* degraded +redundant +1 .* rebuild: .* at .*/s, .* ETA .*; Drive 3 has")
+    wait_for_row(r"new .* degraded +redundant +1 .* rebuild: .* at .*/s, .* ETA .*; Drive 3 was")
     assert [status["health"] for status in fleet.list_statuses()] == ["degraded", None]
     assert {
         'dyad_array_health{controller="a",health="ok"} 0',
@@ -286,8 +286,8 @@ def test_failed_drive_and_its_rebuild_show_beside_a_previous_release(make_lab, b
     assert browser.list_texts("#figures div")[0] == "Tolerated drive failures1"
     browser.save_screenshot("rebuild")
 
-    run_program(DYAD, "lab", "drive-rate", lab.directory, "0")
-    wait_for_row(r"new .* degraded +redundant +2 .*  Drive 3 has failed")
+    lab.set_drive_rate("0")
+    wait_for_row(r"new .* degraded +redundant +2 .*  Drive 3 was failed by an operator")
     lab.run_command("drive", "replace", "3", "--wait")
     browser.wait_for_text("#state .ok", "ok")
     assert 'dyad_pool_rebuilding{controller="a"} 0' in get_metrics()

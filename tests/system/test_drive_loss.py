@@ -1,8 +1,9 @@
-"""At format level 4, a third drive fails, and an upgrade follows a rebuild."""
+"""At format level 4, a third drive fails, and controllers fail or are upgraded in a rebuild."""
 
 import pytest
 
-from lab_harness import BUILD_DIRECTORY, wait_until
+from lab_harness import LEVEL_4_NEXT_IMAGE, wait_until
+from upgrade_harness import ARRAY_OPTIONS, get_versions, run_verified_load
 
 DEAD_DRIVES = ("3", "9", "16", "17", "21")
 
@@ -21,7 +22,7 @@ def test_lost_blocks_are_listed_until_they_are_overwritten(lab):
     lab.wait_until_balanced()
     lab.run_job("fill", "rw=write bs=128k")
     lab.wait_until_writes_are_destaged(512 * 8)
-    assert "no lost blocks" in lab.run_command("volume", "lost-blocks", "vol1").stdout
+    assert "No block of volume vol1" in lab.run_command("volume", "lost-blocks", "vol1").stdout
     lab.expect_failure("drive 3 answers", "drive", "abandon", "3", "--accept-data-loss")
 
     for index in DEAD_DRIVES:
@@ -40,7 +41,7 @@ def test_lost_blocks_are_listed_until_they_are_overwritten(lab):
     lost = list_lost_blocks()
     assert lost["lost_bytes"] > 1024 * 4096
     wait_until(lambda: "rebuild has restored the protection" in get_events(), "the event")
-    assert get_events().count("Drive 9 was abandoned") == 1
+    assert get_events().count("Drive 9 was abandoned, and the data") == 1
 
     lab.run_command("volume", "move", "vol1", "b")
     lab.wait_until_balanced()
@@ -58,7 +59,6 @@ def test_lost_blocks_are_listed_until_they_are_overwritten(lab):
 
 
 def test_upgrade_waits_for_the_rebuild_but_not_for_a_replacement(lab):
-    image = BUILD_DIRECTORY / "firmware/level-4-next.img"
     lab.create(
         format_level=4, drive_size="2GiB", volumes=1, volume_size="64MiB", cache_size="16MiB"
     )
@@ -66,12 +66,57 @@ def test_upgrade_waits_for_the_rebuild_but_not_for_a_replacement(lab):
     lab.run_job("fill", "rw=write bs=128k")
     lab.wait_until_writes_are_destaged(64 * 8)
     lab.inject_fault("hang-drive", "3")
-    lab.run_command("lab", "drive-rate", lab.directory, "100KB")
+    lab.set_drive_rate("100KB")
     lab.run_command("drive", "fail", "3")
-    result = lab.run_command("upgrade", "check", image, check=False)
+    result = lab.run_command("upgrade", "check", LEVEL_4_NEXT_IMAGE, check=False)
     assert result.returncode == 1 and "the rebuild has not yet" in result.stdout + result.stderr
 
-    lab.run_command("lab", "drive-rate", lab.directory, "1GB")
+    lab.set_drive_rate("1GB")
     lab.run_command("drive", "fail", "3", "--wait")
-    lab.run_command("upgrade", "check", image)
-    lab.run_command("upgrade", "start", image, "--wait")
+    lab.run_command("upgrade", "check", LEVEL_4_NEXT_IMAGE)
+    lab.run_command("upgrade", "start", LEVEL_4_NEXT_IMAGE, "--wait")
+
+
+@pytest.mark.duration(seconds=40)
+def test_crash_swap_and_upgrade_during_the_rebuild_of_two_drives_lose_nothing(lab):
+    def list_obstacles(status):
+        return [obstacle["code"] for obstacle in status["upgrade"]["obstacles"]]
+
+    lab.create(format_level=4, drive_size="2GiB", volumes=2, **ARRAY_OPTIONS)
+    old_versions = get_versions(lab.wait_until_balanced())
+    with run_verified_load(lab):
+        lab.run_command("volume", "create", "large", "--size", "1GiB")
+        lab.run_job("fill", "filename=large rw=write bs=128k")
+        lab.run_command("upgrade", "start", LEVEL_4_NEXT_IMAGE, "--pause-at=rejoin")
+        status = lab.wait_for_status(
+            lambda status: status["upgrade"]["paused"] and status["state"] == "redundant",
+            "one upgraded controller",
+        )
+        assert len(set(get_versions(status))) == 2
+        lab.set_drive_rate("2MB")
+        for index in ("3", "16"):
+            lab.inject_fault("fail-drive", index)
+            lab.run_command("drive", "fail", index)
+        lab.run_command("upgrade", "resume")
+        lab.wait_for_status(
+            lambda status: (
+                status["state"] == "redundant" and "rebuild_running" in list_obstacles(status)
+            ),
+            "the upgrade to wait for the rebuild",
+        )
+
+        for slot, recovery in [("a", "restart"), ("b", "replace")]:
+            lab.inject_fault("kill", slot)
+            lab.wait_for_state("solo")
+            lab.wait_for_writes(20)
+            lab.inject_fault(recovery, slot)
+            status = lab.wait_for_state("redundant")
+            assert status["pool"]["rebuild"] is not None and status["upgrade"]["in_progress"]
+
+        lab.set_drive_rate("0")
+        lab.wait_until_protected()
+        status = lab.wait_for_status(
+            lambda status: not status["upgrade"]["in_progress"], "the end of the upgrade"
+        )
+        assert set(get_versions(status)).isdisjoint(old_versions)
+    assert lab.run_json("pool", "scrub", "--wait")["scrub"]["lost_pages"] == 0

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -117,8 +118,8 @@ def attach_loop_device(tmp_path):
         pytest.skip("loop devices need root")
     devices = []
 
-    def attach(size_bytes):
-        path = tmp_path / f"device-{len(devices)}"
+    def attach(size_bytes, directory=tmp_path):
+        path = directory / f"device-{len(devices)}"
         path.touch()
         os.truncate(path, size_bytes)
         devices.append(run_program("losetup", "--find", "--show", path).stdout.strip())
@@ -178,3 +179,26 @@ def test_a_store_on_six_block_devices_survives_two_and_grows(lab, tmp_path, atta
     bays[2].unlink()
     restart_without_store(lab)
     verify_volume(lab, history)
+
+
+def test_block_devices_that_hang_in_the_kernel_stop_no_write(lab, tmp_path, attach_loop_device):
+    # Writes to a loop device block while the file system of its backing file is frozen.
+    mount_point = tmp_path / "mount"
+    mount_point.mkdir()
+    outer_device = attach_loop_device(800 * MIB)[1]
+    run_program("mke2fs", "-q", "-t", "ext4", outer_device)
+    run_program("mount", outer_device, mount_point)
+    with ExitStack() as stack:
+        stack.callback(run_program, "umount", "--lazy", mount_point)
+        directories = [mount_point] * 2 + [tmp_path] * 4
+        devices = [attach_loop_device(300 * MIB, directory)[1] for directory in directories]
+        options = {"drive_size": "56MiB", "drive_device": devices, "io_backend": "epoll"}
+        lab.create(**OPTIONS, **options)
+        history = fill_volume(lab)
+        with lab.run_load("load", "rw=randwrite bs=128k iodepth=32") as load_history:
+            run_program("fsfreeze", "--freeze", mount_point)
+            stack.callback(run_program, "fsfreeze", "--unfreeze", mount_point)
+            lab.wait_until_drives_are_out_of_use([index for index in range(24) if index % 6 < 2])
+            lab.wait_until_protected()
+            lab.wait_for_writes(500)
+        verify_volume(lab, history, load_history)

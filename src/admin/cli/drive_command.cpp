@@ -8,13 +8,18 @@ namespace dyad::cli {
 namespace {
 
 std::string format_drives(const Json& list) {
-  TextTable table{{"DRIVE", "HEALTH", "LATENCY", "USED", "SIZE", "ERRORS", "PATH", "LAST_ERROR"}};
+  TextTable table{
+      {"DRIVE", "HEALTH", "USE", "LATENCY", "USED", "SIZE", "ERRORS", "PATH", "LAST_ERROR"}};
   for (const Json& drive : list.at("drives")) {
-    table.push_back({format_member(drive, "index"), format_member(drive, "health"),
-                     fmt::format("{:.2f} ms", drive.at("latency_ms").get<double>()),
-                     format_size_member(drive, "used_bytes"),
-                     format_size_member(drive, "size_bytes"), format_member(drive, "error_count"),
-                     format_member(drive, "path"), format_member(drive, "last_error")});
+    // A drive that completes no probe has no latency.
+    const bool has_latency = drive.at("health") != "unresponsive" && drive.at("health") != "failed";
+    table.push_back(
+        {format_member(drive, "index"), format_member(drive, "health"),
+         drive.value("use", "in-use"),
+         has_latency ? fmt::format("{:.2f} ms", drive.at("latency_ms").get<double>()) : "-",
+         format_size_member(drive, "used_bytes"), format_size_member(drive, "size_bytes"),
+         format_member(drive, "error_count"), format_member(drive, "path"),
+         format_member(drive, "last_error")});
   }
   const std::string rebuild = summarize_copy(list.value("rebuild", Json()));
   return format_table(table) + (rebuild.empty() ? "" : fmt::format("rebuild: {}\n", rebuild));
@@ -60,9 +65,16 @@ void add_edit_command(const Command& parent, const std::string& verb,
       return make_input_error("N: expected the index of a drive, not '{}'", index);
     }
     StatusOr<Json> pool = session.post_change(fmt::format("/v1/drives/{}/{}", drive_index, verb));
+    if (absl::IsInvalidArgument(pool.status())) {
+      return make_error(StatusCode::kFailedPrecondition, "cannot {} drive {}: {}", verb,
+                        drive_index, get_message(pool.status()));
+    }
     pool = pool.ok() && waits ? wait_for_rebuild(session) : pool;
     return session.print_result(pool, [&](const Json& result) {
-      return fmt::format("Drive {} is {}.\npool: {}\n", drive_index, outcome,
+      return fmt::format("Drive {} is {}.{}\npool: {}\n", drive_index, outcome,
+                         result.at("rebuild").is_null()
+                             ? ""
+                             : " A rebuild restores the protection: see 'dyad status'.",
                          summarize_pool(result));
     });
   });

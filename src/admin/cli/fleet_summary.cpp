@@ -1,5 +1,7 @@
 #include "admin/cli/fleet_summary.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 namespace dyad::cli {
@@ -8,7 +10,11 @@ using api::Json;
 
 std::string find_problem(const Json& status) {
   const auto get_first_cause = [](const Json& entries) {
-    return entries.empty() ? Json("") : entries.front().at("cause");
+    if (entries.size() < 2) {
+      return entries.empty() ? Json("") : entries.front().at("cause");
+    }
+    return Json(fmt::format("{} (and {} more)", entries.front().at("cause").get<std::string>(),
+                            entries.size() - 1));
   };
   const Json& upgrade = status.at("upgrade");
   const bool is_paused = upgrade.at("in_progress") == true && upgrade.at("paused") == true;

@@ -48,7 +48,10 @@ Status wait_for_scrub(ArraySession& session) {
                                                     "the scrub continues"));
   RETURN_IF_ERROR(session.print_result(pool, format_scrub));
   const Json& scrub = pool.at("scrub");
-  return scrub.at("lost_pages") == 0 && scrub.at("skipped_segments") == 0
+  if (scrub.at("lost_pages") != 0) {
+    return absl::DataLossError("blocks are lost: run 'dyad volume lost-blocks' for each volume");
+  }
+  return scrub.at("skipped_segments") == 0
              ? Status()
              : make_error(StatusCode::kDataLoss,
                           "the scrub could not verify every page: see 'dyad drive list'");

@@ -186,6 +186,7 @@ StatusOr<Json> fetch_lost_blocks(ArraySession& session, const std::string& name)
   ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
   LostRanges lost;
   bool is_final = true;
+  Json unlisted_loss_time;
   for (Json offset_bytes = 0; !offset_bytes.is_null();) {
     ASSIGN_OR_RETURN(const Json part,
                      session.client.get_document(
@@ -194,6 +195,7 @@ StatusOr<Json> fetch_lost_blocks(ArraySession& session, const std::string& name)
       lost.append_range({range.at("offset_bytes"), range.at("length_bytes")});
     }
     is_final &= part.at("final") == true;
+    unlisted_loss_time = part.at("unlisted_loss_time");
     offset_bytes = part.at("next_offset_bytes");
   }
   Json ranges = Json::array();
@@ -204,6 +206,7 @@ StatusOr<Json> fetch_lost_blocks(ArraySession& session, const std::string& name)
   }
   return Json{{"name", name},
               {"final", is_final},
+              {"unlisted_loss_time", std::move(unlisted_loss_time)},
               {"lost_bytes", lost_bytes},
               {"ranges", std::move(ranges)}};
 }
@@ -213,10 +216,19 @@ std::string format_lost_blocks(const Json& lost) {
   for (const Json& range : lost.at("ranges")) {
     table.push_back({format_member(range, "offset_bytes"), format_member(range, "length_bytes")});
   }
-  const std::string list = table.size() == 1 ? fmt::format("Volume {} has no lost blocks.\n",
-                                                           format_member(lost, "name"))
-                                             : format_table(table);
-  return lost.at("final") == true ? list : list + "The rebuild is running, and may find more.\n";
+  std::string text = table.size() == 1 ? fmt::format("No block of volume {} gives media errors.\n",
+                                                     format_member(lost, "name"))
+                                       : format_table(table);
+  if (lost.at("final") != true) {
+    text += "The list is not final while a rebuild runs, or over two drives are faulty.\n";
+  }
+  if (!lost.at("unlisted_loss_time").is_null()) {
+    text += fmt::format(
+        "The recovery at {} gave up writes at unknown offsets. Any block that has not been "
+        "written since can have older data, and is not listed.\n",
+        format_member(lost, "unlisted_loss_time"));
+  }
+  return text;
 }
 
 void add_lost_blocks_command(const Command& parent) {

@@ -64,7 +64,12 @@ DriveMask select_failed_drives(const wire::StoreConfig& store) {
 }
 
 std::string_view describe_failure(const wire::DriveConfig& drive) {
+  if (drive.abandoned()) {
+    return "was abandoned";
+  }
   switch (drive.failure_cause()) {
+    case wire::DriveConfig::OPERATOR:
+      return "was failed by an operator";
     case wire::DriveConfig::SLOW:
       return "stayed slow";
     case wire::DriveConfig::WRONG_DATA:
@@ -133,7 +138,9 @@ Status replace_drive(wire::ArrayConfig& config, uint32_t drive_index, DriveMask 
   const wire::DriveConfig& drive = get_drive(config.store(), drive_index);
   if (!drive.failed()) {
     return make_error(StatusCode::kFailedPrecondition,
-                      "drive {0} is in use: run 'dyad drive fail {0}' first", drive_index);
+                      "drive {0} is in use. If it is the one to replace, run 'dyad drive fail {0} "
+                      "--wait' first. 'dyad drive list' shows which drives are out of use",
+                      drive_index);
   }
   if (unavailable[drive_index]) {
     return make_error(StatusCode::kFailedPrecondition,

@@ -18,6 +18,18 @@ bool is_out_of_use(const ArrayView& view, uint32_t index) {
   return find_unused_drives(view)[index];
 }
 
+// For a faulty drive that is in use.
+std::string describe_remedy(const ArrayView& view, uint32_t index) {
+  if (!view.config->has_store()) {
+    return "run 'dyad drive list', and repair the drive on the enclosure's machine";
+  }
+  wire::ArrayConfig config = *view.config;
+  return fail_drive(config, index, find_unavailable_drives(view)).ok()
+             ? "if it was removed by mistake, put it back. Otherwise the array rebuilds it if the "
+               "fault lasts for 10 s"
+             : "put it back, or repair it. Do not discard it: data may have no other copy";
+}
+
 std::optional<upgrade::Obstacle> find_drive_fault(const ArrayView& view, uint32_t index) {
   const wire::DriveInventory::Drive& drive = get_inventory_drive(view, index);
   const std::string_view health = describe_drive_health(view, index);
@@ -26,11 +38,14 @@ std::optional<upgrade::Obstacle> find_drive_fault(const ArrayView& view, uint32_
     return std::nullopt;
   }
   if (is_out_of_use(view, index)) {
+    const wire::StoreConfig& store = view.config->store();
+    const wire::DriveConfig& config = store.drives(static_cast<int>(index));
+    // A failed drive's contents can still save data from a third failure.
+    const bool may_be_needed = is_rebuilding(store) && !config.abandoned();
     return {
-        {code,
-         fmt::format("drive {} {}, and is out of use", index,
-                     describe_failure(view.config->store().drives(static_cast<int>(index)))),
-         fmt::format("put a blank drive into its bay, and run 'dyad drive replace {}'", index)}};
+        {code, fmt::format("drive {} {}, and is out of use", index, describe_failure(config)),
+         fmt::format("{}put a blank drive into its bay, and run 'dyad drive replace {}'",
+                     may_be_needed ? "keep it until the rebuild has ended. Then " : "", index)}};
   }
   std::string cause =
       fmt::format("drive {} {}: {}", index, health == "failing" ? "is failing" : "has failed",
@@ -40,7 +55,7 @@ std::optional<upgrade::Obstacle> find_drive_fault(const ArrayView& view, uint32_
   } else if (health == "slow") {
     cause = fmt::format("drive {} is slow, so its data is reconstructed from the others", index);
   }
-  return {{code, cause, "run 'dyad drive list', and repair the drive on the enclosure's machine"}};
+  return {{code, cause, describe_remedy(view, index)}};
 }
 
 }  // namespace
@@ -112,6 +127,14 @@ std::string_view describe_drive_health(const ArrayView& view, uint32_t drive_ind
   return health == wire::DriveInventory::OK && find_unavailable_drives(view)[drive_index]
              ? "slow"
              : get_health_name(health);
+}
+
+std::string_view describe_drive_use(const ArrayView& view, uint32_t drive_index) {
+  if (!is_out_of_use(view, drive_index)) {
+    return "in-use";
+  }
+  return view.config->store().drives(static_cast<int>(drive_index)).abandoned() ? "abandoned"
+                                                                                : "out-of-use";
 }
 
 upgrade::Obstacles find_drive_faults(const ArrayView& view, DriveMask ignored_drives) {

@@ -27,6 +27,8 @@ DriveMask find_dead_drives(const ArrayView& view);
 // Returns the enclosure's verdict. Where that is milder, it is "failed" for a drive that is out of
 // use, and "slow" for one that reads bypass.
 std::string_view describe_drive_health(const ArrayView& view, uint32_t drive_index);
+// Returns "in-use", "out-of-use" or "abandoned".
+std::string_view describe_drive_use(const ArrayView& view, uint32_t drive_index);
 
 // Returns an entry for each drive that is not healthy, and one if writes wait for drive space.
 upgrade::Obstacles find_drive_faults(const ArrayView& view, DriveMask ignored_drives = {});

@@ -67,6 +67,7 @@ class PostgresWorkload:
             while [ -e /proc/$pid/exe ]; do sleep 0.5; done
             cat {LOG}
         """)
+        print(report)
         assert "number of failed transactions: 0 " in report and "error" not in report, report
         self._control_server("stop --mode=immediate")
         self._guest.run_command(f"umount {DIRECTORY}; mount {self._disk} {DIRECTORY}")
@@ -75,6 +76,9 @@ class PostgresWorkload:
         difference = "SELECT sum(balance) - (SELECT sum(amount) FROM history) FROM accounts"
         assert int(self._run_query(difference)) == 0
         self._run_program("pg_amcheck -h /tmp --heapallindexed postgres")
+        self._control_server("stop")
+        report = self._run_program(f"pg_checksums --check -D {DIRECTORY}/data")
+        assert "Bad checksums:  0\n" in report, report
 
     def _count_transactions(self) -> int:
         return int(self._run_query("SELECT count(*) FROM history"))

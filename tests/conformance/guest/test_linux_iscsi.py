@@ -85,6 +85,57 @@ def test_workload_has_no_error_through_crash_swap_upgrade_and_rollback(
     assert lab.get_status()["takeover_count"] >= 2
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize(("cpu_count", "has_nvme_rules"), [(2, False)])
+@pytest.mark.parametrize(
+    ("connect_disk", "wait_for_paths"),
+    [
+        (connect_iscsi_disk, iscsi_initiator.wait_for_all_paths),
+        (connect_nvme_disk, wait_for_nvme_paths),
+    ],
+    ids=["iscsi", "nvme"],
+)
+def test_database_survives_two_drive_failures_and_a_swap(guest, lab, connect_disk, wait_for_paths):
+    # The cache is smaller than the database, so its pages come from the drives.
+    lab.create(
+        format_level=4,
+        drive_size="2GiB",
+        volumes=2,
+        volume_size="512MiB",
+        cache_size="16MiB",
+        host_iqn=HOST_IQN,
+        host_nqn=nvme_initiator.HOST_NQN,
+    )
+    lab.wait_until_balanced()
+    lab.run_job("fill", "filename=vol2 rw=write bs=128k")
+    workload = PostgresWorkload(guest, connect_disk(guest, lab))
+    guest.start_all_cpus()
+    workload.start_io()
+
+    lab.set_drive_rate("1MB")  # The rebuild then outlasts the swap.
+    lab.inject_fault("remove-drive", "3")
+    lab.inject_fault("hang-drive", "16")
+    workload.wait_for_progress()
+    lab.wait_until_drives_are_out_of_use([3, 16])
+    lab.inject_fault("kill", "a")
+    workload.wait_for_progress()
+    lab.inject_fault("replace", "a")
+    assert lab.wait_until_balanced()["pool"]["rebuild"] is not None
+    wait_for_paths(guest, lab)
+    workload.wait_for_progress()
+    lab.set_drive_rate("0")
+    lab.wait_until_protected()
+
+    # Without two more drives, the verification depends on the rebuilt data.
+    for index in ("4", "17"):
+        lab.inject_fault("remove-drive", index)
+    workload.wait_for_progress()
+    workload.stop_and_verify()
+    assert KERNEL_ERROR_PATTERN.findall(guest.run_command("dmesg")) == []
+    lab.wait_until_protected()
+    assert lab.run_json("pool", "scrub", "--wait")["scrub"]["lost_pages"] == 0
+
+
 @pytest.mark.duration(seconds=50)
 def test_host_follows_volume_changes(guest, lab):
     lab.create(volumes=1, block_size=512, host_iqn=HOST_IQN)

@@ -229,6 +229,7 @@ Json describe_drives(const ArrayView& view) {
     drives.push_back({{"index", drives.size()},
                       {"path", drive.path()},
                       {"health", describe_drive_health(view, drives.size())},
+                      {"use", describe_drive_use(view, drives.size())},
                       {"latency_ms", static_cast<double>(drive.latency_us()) / 1000},
                       {"size_bytes", view.drive_bytes},
                       {"used_bytes", drive.used_bytes()},

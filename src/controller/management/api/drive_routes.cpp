@@ -1,5 +1,6 @@
 // The drives, and at format level 4 their failure, replacement and scrub.
 #include <absl/strings/numbers.h>
+#include <absl/time/time.h>
 
 #include <nlohmann/json.hpp>
 
@@ -62,8 +63,10 @@ StatusOr<Json> handle_abandon_drives(RequestContext& context, const std::string&
                ? status
                : absl::FailedPreconditionError(
                      "every block that needs these drives would give media errors until it is "
-                     "written, even if they return. Nothing is lost if one of them is restored. If "
-                     "none can be, repeat the command with --accept-data-loss");
+                     "written, even if they return. A volume whose journal needs them, and whose "
+                     "caches are lost, would stay offline until 'dyad volume recover'. Nothing is "
+                     "lost once at most two drives are faulty. If they cannot be restored, repeat "
+                     "the command with --accept-data-loss");
   }));
   ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
   return describe_pool(view);
@@ -96,11 +99,32 @@ StatusOr<Json> handle_list_lost_blocks(RequestContext& context, const std::strin
   for (const LostRanges::Range& range : lost.ranges) {
     ranges.push_back({{"offset_bytes", range.offset_bytes}, {"length_bytes", range.length_bytes}});
   }
+  const wire::StoreConfig& store = view.config->store();
+  const auto loss_time =
+      absl::FromUnixSeconds(static_cast<int64_t>(volume->unlisted_loss_unix_time_s()));
   return Json{
       {"name", name},
-      {"final", !is_rebuilding(view.config->store())},
+      {"final",
+       !is_rebuilding(store) && count_tolerated_failures(store, find_dead_drives(view)) >= 0},
+      {"unlisted_loss_time",
+       loss_time == absl::UnixEpoch()
+           ? Json()
+           : Json(absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", loss_time, absl::UTCTimeZone()))},
       {"ranges", std::move(ranges)},
       {"next_offset_bytes", lost.next_offset_bytes ? Json(*lost.next_offset_bytes) : Json()}};
+}
+
+Status fail_drive_by_command(wire::ArrayConfig& config, uint32_t drive_index,
+                             DriveMask unavailable) {
+  const DriveMask faulty_drives =
+      unavailable | (config.has_store() ? select_failed_drives(config.store()) : DriveMask());
+  RETURN_IF_ERROR(fail_drive(config, drive_index, unavailable));
+  if (!faulty_drives[drive_index]) {
+    config.mutable_store()
+        ->mutable_drives(static_cast<int>(drive_index))
+        ->set_failure_cause(wire::DriveConfig::OPERATOR);
+  }
+  return {};
 }
 
 // The enclosure judges what the bay contains when it commits the change.
@@ -113,6 +137,7 @@ Status replace_drive_in_bay(wire::ArrayConfig& config, uint32_t drive_index,
 Status grow_into_drives(const ArrayView& view, wire::ArrayConfig& config) {
   const auto& drives = get_drive_inventory(view).drives();
   uint64_t drive_bytes = UINT64_MAX;
+  int smallest_index = 0;
   for (int index = 0; index < config.store().drives_size(); ++index) {
     if (config.store().drives(index).failed()) {
       continue;
@@ -121,9 +146,16 @@ Status grow_into_drives(const ArrayView& view, wire::ArrayConfig& config) {
       return make_error(StatusCode::kFailedPrecondition,
                         "the size of drive {} is unknown: see 'dyad drive list'", index);
     }
-    drive_bytes = std::min(drive_bytes, drives[index].max_size_bytes());
+    if (drives[index].max_size_bytes() < drive_bytes) {
+      drive_bytes = drives[index].max_size_bytes();
+      smallest_index = index;
+    }
   }
-  return grow_pool(config, drive_bytes);
+  const Status status = grow_pool(config, drive_bytes);
+  return status.ok() || !config.has_store()
+             ? status
+             : make_error(status.code(), "{}. The smallest is drive {}", get_message(status),
+                          smallest_index);
 }
 
 // The enclosure's report of the sizes lags by up to a poll and a heartbeat. So this waits until
@@ -162,7 +194,7 @@ StatusOr<Json> handle_start_scrub(RequestContext& context, const std::string&) {
 
 constexpr auto drive_routes = std::to_array<Route>({
     {"GET", "/v1/drives", handle_list_drives},
-    {"POST", "/v1/drives/*/fail", handle_edit_drive<fail_drive>},
+    {"POST", "/v1/drives/*/fail", handle_edit_drive<fail_drive_by_command>},
     {"POST", "/v1/drives/*/replace", handle_edit_drive<replace_drive_in_bay>},
     {"POST", "/v1/pool/abandon-drives", handle_abandon_drives},
     {"GET", "/v1/volumes/*/lost-blocks", handle_list_lost_blocks},

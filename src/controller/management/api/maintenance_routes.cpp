@@ -80,7 +80,7 @@ StatusOr<Json> handle_shutdown_change(RequestContext& context, const std::string
   return handle_get_shutdown(context, "");
 }
 
-std::string describe_possible_loss(const ArrayView& view, const wire::VolumeConfig& volume) {
+std::string describe_lost_writes(const ArrayView& view, const wire::VolumeConfig& volume) {
   if (const Lsn lsn = get_volume_view(view, volume.id()).damaged_journal_lsn; lsn != 0) {
     return fmt::format(
         "Volume '{}' may lose the acknowledged writes in its journal's damaged records, the first "
@@ -102,6 +102,13 @@ std::string describe_possible_loss(const ArrayView& view, const wire::VolumeConf
       record_count ? "its mirror session ended (the journal has all later writes)"
                    : "its caches were lost",
       format_size(max_lost_bytes));
+}
+
+std::string describe_possible_loss(const ArrayView& view, const wire::VolumeConfig& volume) {
+  return describe_lost_writes(view, volume) +
+         (is_in_store(volume) ? " Any block of the volume can be among them, and 'dyad volume "
+                                "lost-blocks' cannot list them."
+                              : "");
 }
 
 // A listed cache that is only damaged loses less than a blank one.
@@ -131,6 +138,9 @@ Status store_consent(const ArrayView& view, wire::VolumeConfig& volume, bool acc
   }
   volume.mutable_data_loss_consent()->set_epoch(volume_view.epoch);
   volume.mutable_data_loss_consent()->set_cache_id(choose_recovery_cache(view, volume_view));
+  if (is_in_store(volume)) {
+    volume.set_unlisted_loss_unix_time_s(std::chrono::system_clock::now().time_since_epoch() / 1s);
+  }
   return {};
 }
 

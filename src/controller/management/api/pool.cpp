@@ -5,6 +5,7 @@
 #include "common/base/units.h"
 #include "common/config/drive_edits.h"
 #include "controller/control_plane/drive_health.h"
+#include "controller/control_plane/lost_blocks.h"
 #include "controller/management/api/health.h"
 #include "controller/management/telemetry/documents.h"
 #include "controller/store/format/partition_assignment.h"
@@ -30,7 +31,7 @@ bool has_unknown_device_sharing(const ArrayView& view) {
   return false;
 }
 
-void add_wait_warnings(const ArrayView& view, Slot slot, upgrade::Obstacles& warnings) {
+void add_slot_wait_warnings(const ArrayView& view, Slot slot, upgrade::Obstacles& warnings) {
   constexpr std::array<const char*, wait_cause_count> remedies{
       "Run 'dyad drive list', and restore the drives. If they are destroyed, 'dyad drive abandon' "
       "gives up the data that needs them.",
@@ -39,7 +40,7 @@ void add_wait_warnings(const ArrayView& view, Slot slot, upgrade::Obstacles& war
   for (size_t index = 0; index < wait_cause_count; ++index) {
     if ((get_live_report(view, slot).store().wait_cause_mask() >> index & 1) != 0) {
       warnings.push_back({"partition_waits",
-                          fmt::format("A partition of controller {} waits: {}.", to_string(slot),
+                          fmt::format("I/O waits on controller {}: {}.", to_string(slot),
                                       describe_wait(static_cast<WaitCause>(index))),
                           remedies.at(index)});
     }
@@ -98,7 +99,10 @@ std::string_view judge_health(const ArrayView& view) {
       (has_drive_fault && get_pool_status(view).tolerated_drive_failure_count == 0)) {
     return "critical";
   }
-  return has_drive_fault || state != RedundancyState::redundant ? "degraded" : "ok";
+  return has_drive_fault || state != RedundancyState::redundant ||
+                 !describe_lost_blocks(view).empty()
+             ? "degraded"
+             : "ok";
 }
 
 Json describe_pool(const ArrayView& view) {
@@ -116,6 +120,12 @@ Json describe_pool(const ArrayView& view) {
           {"overcommit", view.config->store().overcommit()}};
 }
 
+void add_wait_warnings(const ArrayView& view, upgrade::Obstacles& warnings) {
+  for (const Slot slot : all_slots) {
+    add_slot_wait_warnings(view, slot, warnings);
+  }
+}
+
 void add_pool_warnings(const ArrayView& view, upgrade::Obstacles& warnings) {
   const PoolStatus pool = get_pool_status(view);
   if (pool.provisioned_bytes > pool.usable_bytes &&
@@ -125,9 +135,6 @@ void add_pool_warnings(const ArrayView& view, upgrade::Obstacles& warnings) {
          fmt::format("The pool is overcommitted, and {} of its usable {} are in use.",
                      format_size(pool.used_bytes), format_size(pool.usable_bytes)),
          "Delete a volume, or discard unused blocks, for example with fstrim."});
-  }
-  for (const Slot slot : all_slots) {
-    add_wait_warnings(view, slot, warnings);
   }
   if (has_unknown_device_sharing(view)) {
     warnings.push_back({"drives_share_device",

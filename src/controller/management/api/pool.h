@@ -28,6 +28,7 @@ Json describe_rebuild(const ArrayView& view);
 constexpr std::array<std::string_view, 3> array_health_names{"ok", "degraded", "critical"};
 // Returns one of array_health_names, for the controllers and the drives together.
 std::string_view judge_health(const ArrayView& view);
+void add_wait_warnings(const ArrayView& view, upgrade::Obstacles& warnings);
 void add_pool_warnings(const ArrayView& view, upgrade::Obstacles& warnings);
 
 // Returns the name of each DriveCause with its totals, or nothing below format level 4.

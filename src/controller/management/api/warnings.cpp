@@ -144,14 +144,16 @@ void check_clocks(const ArrayView& view, upgrade::Obstacles& warnings) {
 
 upgrade::Obstacles find_warnings(const ArrayView& view) {
   upgrade::Obstacles warnings;
-  for (const auto& [code, cause, remedy] : find_drive_faults(view)) {
-    warnings.push_back({code, format_sentence(cause), format_sentence(remedy)});
-  }
+  // Summaries show only the first warning, so those that hosts notice come first.
+  add_wait_warnings(view, warnings);
   if (const std::string description = describe_lost_blocks(view); !description.empty()) {
     warnings.push_back({"blocks_lost", description + ".",
                         fmt::format("Restore the blocks that {}. A write clears the error.",
                                     view.config->has_store() ? "'dyad volume lost-blocks' lists"
                                                              : "the controllers' logs list")});
+  }
+  for (const auto& [code, cause, remedy] : find_drive_faults(view)) {
+    warnings.push_back({code, format_sentence(cause), format_sentence(remedy)});
   }
   check_store_commits(view, warnings);
   check_pathless_hosts(view, warnings);
