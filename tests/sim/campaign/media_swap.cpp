@@ -22,8 +22,11 @@ StatusOr<EnclosureMedia> take_old_copy(SimulatedArray& array, Workload& workload
   const auto lacks_checkpoint = [&] {
     return copy.state.table.reservations != current.state.table.reservations;
   };
+  // At level 4, the drives of the copy may have one commit more than its store.
+  const uint64_t drive_lead = copy.state.drive_use ? 1 : 0;
   const auto lacks_commit = [&] {
-    return get_position(copy.state).commit_count < get_position(current.state).commit_count;
+    return get_position(copy.state).commit_count + drive_lead <
+           get_position(current.state).commit_count;
   };
   const bool needs_checkpoint = !reveals_commits(array);
   if (needs_checkpoint || array.get_simulation().get_random().draw_percent(50)) {
