@@ -31,6 +31,9 @@ None lost data or gave a wrong answer. The first version of the full pool failed
 **The full pool runs only with the map's default shape.** With leaves of 16 records or merge steps of two leaves, the map takes many times its reserve, and the partition
 still deadlocks. Only tests set those. With the default, 1 of 335 runs failed before the last fix in the table's fifth row. The lending makes that deadlock rarer, and does not exclude it.
 
+In a full pool, discards and the writes that still fit keep restarting the collector. In one seed it wrote 10 MB for 225 KB of host writes, and about 100 queued requests took over 10 s (KI-79).
+So that episode requires a completion in every 10 s, and not all of them.
+
 ## Hardware
 
 | Drive caps, smallest cache | Failed for a wait | With the check of that time |

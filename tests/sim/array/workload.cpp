@@ -6,15 +6,17 @@ namespace {
 // One full queue of dyad-host. No array could absorb an unbounded backlog within the pause limit.
 constexpr size_t max_outage_request_count = 128;
 
-bool is_outage_backlog_full(SimulatedArray& array) {
-  if (array.is_service_expected()) {
-    return false;
-  }
+size_t count_outstanding_requests(SimulatedArray& array) {
   size_t request_count = 0;
   for (const HostNode& host : array.get_hosts()) {
     host.visit_outstanding_io([&](const HostIo&, const CommandTimes&) { ++request_count; });
   }
-  return request_count >= max_outage_request_count;
+  return request_count;
+}
+
+bool is_outage_backlog_full(SimulatedArray& array) {
+  return !array.is_service_expected() &&
+         count_outstanding_requests(array) >= max_outage_request_count;
 }
 
 }  // namespace
@@ -59,8 +61,15 @@ Status Workload::access_all_volumes(OperationType type) {
                      [](history::WriteId) {});
     }
   }
-  const Status status = array_.wait_until(
-      [this] { return std::ranges::all_of(array_.get_hosts(), &HostNode::is_idle); }, 10s);
+  // In a full pool each write may wait for the collector, so the timeout applies to the next one.
+  Status status;
+  size_t request_count = 0;
+  do {
+    request_count = count_outstanding_requests(array_);
+    status = array_.wait_until(
+        [this] { return std::ranges::all_of(array_.get_hosts(), &HostNode::is_idle); }, 10s);
+  } while (absl::IsDeadlineExceeded(status) && host.accepts_full_pool &&
+           count_outstanding_requests(array_) < request_count);
   if (absl::IsDeadlineExceeded(status)) {
     simulation_.report_violation("host requests do not complete");
   }
