@@ -18,7 +18,9 @@ namespace dyad::sim {
 struct DrainTimes {
   // The model takes each delay at its maximum, which is about twice its mean. The constant covers
   // the variance of a few hundred seeds. See journal/decisions/pause-check.md.
-  Duration get_elapsed_limit() const { return modeled * 65 / 100 + 5s; }
+  Duration get_elapsed_limit(bool has_store) const {
+    return modeled * (has_store ? 50 : 65) / 100 + 5s;
+  }
 
   Duration elapsed{};
   Duration modeled{};

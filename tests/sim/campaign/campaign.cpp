@@ -130,12 +130,13 @@ size_t print_coverage(const Progress& progress, const SeedKind& kind) {
 
 // One wait may use all of its pause limit beside the hardware's time. The sum over all long queues
 // has no such slack, so it shows a slowdown that fails no seed.
-bool check_drain_time(const Progress& progress) {
+bool check_drain_time(const Progress& progress, const SeedKind& kind) {
   const DrainTimes times{.elapsed = progress.elapsed_drain_milliseconds.load() * 1ms,
                          .modeled = progress.modeled_drain_milliseconds.load() * 1ms};
-  const bool has_passed = times.elapsed <= times.get_elapsed_limit();
+  const bool has_passed = times.elapsed <= times.get_elapsed_limit(kind.has_store);
   fmt::print("{}long queues took {} ms, with a limit of {} ms\n",
-             has_passed ? "" : "FAILED: ", times.elapsed / 1ms, times.get_elapsed_limit() / 1ms);
+             has_passed ? "" : "FAILED: ", times.elapsed / 1ms,
+             times.get_elapsed_limit(kind.has_store) / 1ms);
   return has_passed;
 }
 
@@ -160,7 +161,7 @@ bool check_speed(const Progress& progress, const SeedKind& kind, uint64_t seed_c
   // exceeds this count in under 1 run of 1,000.
   const bool has_few_overloaded =
       check_seed_count("overloaded", progress.overloaded_count, 6 + seed_count / 200);
-  return check_drain_time(progress) && has_few_degraded && has_few_overloaded;
+  return check_drain_time(progress, kind) && has_few_degraded && has_few_overloaded;
 }
 
 }  // namespace

@@ -331,9 +331,11 @@ TEST_F(QueueingAllowance, SeparatesTheDelayOfAFault) {
 TEST_F(QueueingAllowance, DrainTimesShowASlowdownThatTheAllowanceCovers) {
   submit_writes(9900);
   complete_writes(5000, 8ms);
-  EXPECT_LT(backlog_.get_drain_times().elapsed, backlog_.get_drain_times().get_elapsed_limit());
+  EXPECT_LT(backlog_.get_drain_times().elapsed,
+            backlog_.get_drain_times().get_elapsed_limit(/*has_store=*/false));
   complete_writes(5000, 16ms);
-  EXPECT_GT(backlog_.get_drain_times().elapsed, backlog_.get_drain_times().get_elapsed_limit());
+  EXPECT_GT(backlog_.get_drain_times().elapsed,
+            backlog_.get_drain_times().get_elapsed_limit(/*has_store=*/false));
 }
 
 }  // namespace
