@@ -55,6 +55,23 @@ Both checks judged the same runs, with 75% of the seeds at level 3. The defects 
 - **No bound on overtaking while a command is in its host's queue.** It explained no further seed, and lost one of the starved volume's 16.
 - **Excusing every wait beside a tolerated fault.** It would hide a stall.
 
+## Level 4, and the final check
+
+The same defects ran again after the changes below. Level 4's seeds take 45% of their model, so their limit is 50%.
+
+| Defect | Seeds | Old: failed, overloaded | New: failed | New: share of the model |
+|---|---|---|---|---|
+| The stall | 1,000 | 33, 1 | 32 | 64% |
+| The starved volume | 1,000 | 18, 4 | 11 | 77%, fails |
+| Level 4: each checkpoint sleeps for twice as long as its map and root took | 1,500 | 6, 1 | 2 | 56%, fails |
+| Level 4: half of the capped rate | 1,500 | 7, 0 | 1 | 54%, fails |
+
+## Mixed traffic through a bottleneck
+
+Those seeds have requests of up to 256 KiB and drives of at least 32 MiB/s, but a link still counted as working from 4 MiB/s. In one of 240, all links shared 8 MiB/s. A level 3 takeover
+took 5 s, since it scanned the pool three times beside the hosts' retries. With one scan fewer, the hosts' commands still exceeded their I/O timeout in each attempt (KI-42). So below 32 MiB/s
+no pause limit applies to these seeds. **That is a weaker expectation,** for this combination only. The data checks are unchanged.
+
 ## A replay beside a tolerated fault
 
 The first version left the replay above as a failure. Three more followed in about 10,000 seeds, at levels 3 and 4: a takeover reads 1.4 to 2.8 MB of journal, and a

@@ -127,6 +127,8 @@ WorkloadOptions draw_workload_options(Random& random) {
 
 void enlarge_for_mixed_traffic(Random& random, ArrayOptions& options) {
   options.network.window_bytes = 256 * kib;
+  // As the slowest drives. Below it, the hosts' large commands exceed their I/O timeout (KI-42).
+  options.network.min_bottleneck_bytes_per_second = 32 * mib;
   options.enclosure.write_bytes_per_second = random.choose_value<uint64_t>({0, 32 * mib, 64 * mib});
   options.cache_bytes = random.choose_value({2 * mib, 5 * mib});
   options.transfer_limit_bytes = random.choose_value<uint32_t>({128 * kib, 256 * kib});

@@ -341,7 +341,8 @@ void Network::add_bottleneck(std::span<const Link> links, const LinkLimits& limi
       link.bottlenecks.push_back(is_forward ? forward : backward);
       link.page_delay =
           std::max(link.page_delay, get_page_delay({limits.delay, limits.bytes_per_second}));
-      link.is_severe |= is_slow;
+      link.is_severe |=
+          is_slow || limits.bytes_per_second < options_.min_bottleneck_bytes_per_second;
     }
   }
 }

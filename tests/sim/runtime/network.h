@@ -28,6 +28,8 @@ struct NetworkOptions {
   uint32_t short_read_percent = 0;
   // The most bytes of one direction that can be sent and not yet read.
   size_t window_bytes = 256 * kib;
+  // A slower bottleneck counts as a failure of all its links, whatever the window.
+  uint64_t min_bottleneck_bytes_per_second = 0;
 };
 
 // What one direction of a link suffers short of a cut.
