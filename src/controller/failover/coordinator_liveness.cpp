@@ -185,7 +185,8 @@ void Coordinator::check_isolation() {
   // After the enclosure's power loss, each idle connection would cost a timeout at its next use.
   if (heartbeats_.take_reconnection()) {
     shards_->reconnect_drives();
-    reactor_.post([this] { store_.reconnect(); });  // It may resume the loop.
+    // It may resume the loop.
+    reactor_.post([this] { store_.reconnect(heartbeats_.get_restarted_enclosure_boot_id()); });
   }
   // Isolation ends only once this controller knows that it was not fenced meanwhile.
   const bool has_session = get_session() != nullptr && get_session()->is_open();

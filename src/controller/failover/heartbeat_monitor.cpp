@@ -79,10 +79,16 @@ void HeartbeatMonitor::exchange_heartbeat() {
 
 void HeartbeatMonitor::receive_reply(const StatusOr<HeartbeatReply>& reply) {
   is_exchanging_ = false;
-  has_reconnected_ |= std::exchange(has_failed_, !reply.ok());
+  const bool follows_failure = std::exchange(has_failed_, !reply.ok());
+  has_reconnected_ |= follows_failure;
   if (!reply.ok()) {
     detector_.record_heartbeat_failure();
     return;
+  }
+  if (std::exchange(enclosure_boot_id_, reply->enclosure_boot_id) != reply->enclosure_boot_id) {
+    restarted_boot_id_ = enclosure_boot_id_;
+  } else if (follows_failure) {
+    restarted_boot_id_ = 0;
   }
   const auto summarize = [this] {
     return std::tuple(detector_.is_enclosure_reachable(), generation_,

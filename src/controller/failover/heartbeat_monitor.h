@@ -26,6 +26,8 @@ class HeartbeatMonitor {
 
   // Returns true once after the heartbeat connection has been lost and has been replaced.
   bool take_reconnection() { return !has_failed_ && std::exchange(has_reconnected_, false); }
+  // Returns 0 if the last reconnection was to the same process.
+  BootId get_restarted_enclosure_boot_id() const { return restarted_boot_id_; }
   // Returns the generation at which the mailbox was last read.
   uint64_t get_generation() const { return generation_; }
   // Returns the last report in the partner's mailbox.
@@ -47,6 +49,8 @@ class HeartbeatMonitor {
   bool is_exchanging_ = false;
   bool has_failed_ = false;
   bool has_reconnected_ = false;
+  BootId enclosure_boot_id_ = 0;
+  BootId restarted_boot_id_ = 0;
   TimePoint send_time_;
   Duration uncounted_silence_{};
   uint64_t generation_ = 0;

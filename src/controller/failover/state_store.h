@@ -38,7 +38,7 @@ class StateStore {
   // Fails as ReservationClient::compare_and_swap does, and the state is then stale.
   Task<Status> commit_transaction(const ReservationTransaction& transaction);
 
-  void reconnect() { client_.reconnect(); }
+  void reconnect(BootId new_boot_id = 0) { client_.reconnect(new_boot_id); }
 
   void check_invariants() const;
 

@@ -69,7 +69,10 @@ ClientConnection::ClientConnection(Reactor& reactor, const EnclosureAccess& acce
 
 ClientConnection::~ClientConnection() = default;
 
-void ClientConnection::reconnect() {
+void ClientConnection::reconnect(BootId new_boot_id) {
+  if (ready_ && new_boot_id != 0 && get_enclosure_boot_id() == new_boot_id) {
+    return;
+  }
   if (ready_) {
     fail_connection(absl::UnavailableError("the enclosure may have restarted"));
   } else if (attempt_ != nullptr) {

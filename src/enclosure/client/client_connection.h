@@ -30,8 +30,9 @@ class ClientConnection {
   // Abandons the connection for a new one.
   void fail_connection(const Status& cause);
 
-  // Replaces a connection or a handshake that may be with an earlier enclosure process.
-  void reconnect();
+  // Replaces a connection or a handshake that may be with an earlier enclosure process. It keeps a
+  // connection with `new_boot_id`, which is 0 unless the enclosure is known to have restarted.
+  void reconnect(BootId new_boot_id);
 
   // These four require is_ready().
   BootId get_enclosure_boot_id() const;

@@ -20,7 +20,7 @@ class RequestQueue final : private ClientConnectionHandler {
   void send_request(const wire::EnclosureRequest& request, ReplyCallback on_reply);
   // Call it inside the callback of a successful reply.
   BootId get_enclosure_boot_id() const { return connection_.get_enclosure_boot_id(); }
-  void reconnect() { connection_.reconnect(); }
+  void reconnect(BootId new_boot_id) { connection_.reconnect(new_boot_id); }
 
  private:
   void on_ready() override;

@@ -34,7 +34,7 @@ ReservationClient::ReservationClient(Reactor& reactor, const EnclosureAccess& ac
 
 ReservationClient::~ReservationClient() = default;
 
-void ReservationClient::reconnect() { queue_->reconnect(); }
+void ReservationClient::reconnect(BootId new_boot_id) { queue_->reconnect(new_boot_id); }
 
 void ReservationClient::read_table(TableCallback on_reply) {
   wire::EnclosureRequest request;

@@ -27,8 +27,9 @@ class ReservationClient {
   // transaction breaks a rule. After any other error the outcome is unknown.
   void compare_and_swap(const ReservationTransaction& transaction, TableCallback on_reply);
 
-  // Replaces the connection. The calls that it has sent fail before this returns.
-  void reconnect();
+  // Replaces the connection, unless it is with the restarted process `new_boot_id`. The calls that
+  // it has sent fail before this returns.
+  void reconnect(BootId new_boot_id = 0);
 
   // Changes the cap on the write rate of all drives together. 0 removes it.
   void set_write_rate(uint64_t bytes_per_second, Callback<void(Status)> on_reply);
