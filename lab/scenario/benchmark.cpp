@@ -142,7 +142,9 @@ std::string format_drive_failures(const BenchmarkOptions& options, std::string t
 std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const std::string& slot) {
   const auto begin_cycle = [&](std::string_view action, std::string_view name,
                                const std::string& keys = "") {
-    const bool saturates = options.profile == Profile::aged && options.has_store();
+    // Throttled drives fill no cache whose journal destage adopts, or whose pool is nearly full.
+    const bool saturates =
+        options.has_store() && (options.lacks_battery || options.profile == Profile::aged);
     const std::string fill =
         options.fills_cache ? format_step(saturates ? "saturate-cache" : "fill-cache") : "";
     const std::string trigger = options.fills_cache && !saturates ? ", when = \"cache-full\"" : "";

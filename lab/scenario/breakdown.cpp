@@ -70,7 +70,9 @@ Json describe_disk(const DiskUsage& disk, Duration duration) {
           {"reads_per_second", divide(disk.totals.read_count, seconds)},
           {"read_bytes_per_second", divide(disk.totals.read_bytes, seconds)},
           {"writes_per_second", divide(disk.totals.write_count, seconds)},
-          {"written_bytes_per_second", divide(disk.totals.write_bytes, seconds)}};
+          {"written_bytes_per_second", divide(disk.totals.write_bytes, seconds)},
+          {"mean_queue_length", divide(to_seconds(disk.queue_time), seconds)},
+          {"growth_bytes_per_second", divide(disk.growth_bytes, seconds)}};
 }
 
 Json describe_cost(const lab::IoTotals& drive, const lab::IoTotals& host) {
@@ -173,14 +175,16 @@ std::string format_nodes(const Breakdowns& breakdowns) {
 }
 
 std::string format_disk(const Breakdowns& breakdowns) {
-  TextTable rows{{"EVENT", "BUSY", "READS/S", "READ", "WRITES/S", "WRITTEN"}};
+  TextTable rows{{"EVENT", "BUSY", "QUEUE", "READS/S", "READ", "WRITES/S", "WRITTEN", "NEW_SPACE"}};
   for (const auto& [name, breakdown] : breakdowns) {
     if (const Json& disk = breakdown["disk"]; !disk.is_null()) {
       rows.push_back({name, format_figure(disk["busy_percent"], 0, "%"),
+                      format_figure(disk["mean_queue_length"], 0),
                       format_figure(disk["reads_per_second"], 0),
                       format_figure(disk["read_bytes_per_second"], 0, " MB/s", 1e6),
                       format_figure(disk["writes_per_second"], 0),
-                      format_figure(disk["written_bytes_per_second"], 0, " MB/s", 1e6)});
+                      format_figure(disk["written_bytes_per_second"], 0, " MB/s", 1e6),
+                      format_figure(disk["growth_bytes_per_second"], 0, " MB/s", 1e6)});
     }
   }
   return format_section("The drives' disk, with all its other users", rows);

@@ -33,17 +33,26 @@ std::vector<uint64_t> read_integers(const std::string& path) {
 
 std::optional<DiskUsage> read_disk_totals(const std::string& directory) {
   // The fields of Linux's Documentation/block/stat.rst.
-  enum : uint8_t { read_ios = 0, read_sectors = 2, write_ios = 4, write_sectors = 6, io_ticks = 9 };
+  enum : uint8_t {
+    read_ios = 0,
+    read_sectors = 2,
+    write_ios = 4,
+    write_sectors = 6,
+    io_ticks = 9,
+    time_in_queue = 10
+  };
   struct stat attributes{};
   ::stat(directory.c_str(), &attributes);
   const std::vector<uint64_t> fields = read_integers(
       fmt::format("/sys/dev/block/{}:{}/stat", major(attributes.st_dev), minor(attributes.st_dev)));
-  if (fields.size() <= io_ticks) {
+  if (fields.size() <= time_in_queue) {
     return std::nullopt;
   }
   return DiskUsage{.totals = {fields[read_ios], fields[read_sectors] * sector_bytes,
                               fields[write_ios], fields[write_sectors] * sector_bytes},
-                   .busy_time = std::chrono::milliseconds(fields[io_ticks])};
+                   .busy_time = std::chrono::milliseconds(fields[io_ticks]),
+                   .queue_time = std::chrono::milliseconds(fields[time_in_queue]),
+                   .growth_bytes = -static_cast<int64_t>(get_free_bytes(directory))};
 }
 
 // A takeover begins at the last contact, before its fault, and its backlog can outlast the event.
@@ -130,7 +139,9 @@ void ResourceMonitor::sample_usage(const lab::LabArray& array, const std::stop_t
     const std::optional<DiskUsage> disk = read_disk_totals(directory);
     if (disk && previous_disk) {
       usage.disk = {disk->totals.subtract(previous_disk->totals),
-                    disk->busy_time - previous_disk->busy_time};
+                    disk->busy_time - previous_disk->busy_time,
+                    disk->queue_time - previous_disk->queue_time,
+                    disk->growth_bytes - previous_disk->growth_bytes};
     }
     if (previous_time) {
       usage.duration = time - *previous_time;

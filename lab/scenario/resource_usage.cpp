@@ -18,6 +18,8 @@ ResourceUsage& ResourceUsage::operator+=(const ResourceUsage& other) {
     DiskUsage& own_disk = disk ? *disk : disk.emplace();
     own_disk.totals += other.disk->totals;
     own_disk.busy_time += other.disk->busy_time;
+    own_disk.queue_time += other.disk->queue_time;
+    own_disk.growth_bytes += other.disk->growth_bytes;
   }
   return *this;
 }

@@ -33,6 +33,8 @@ struct NodeUsage {
 struct DiskUsage {
   lab::IoTotals totals;
   Duration busy_time{};
+  Duration queue_time{};     // The sum over all requests.
+  int64_t growth_bytes = 0;  // Of its file system's used space.
 };
 
 // What the array used in one or more intervals.

@@ -20,7 +20,7 @@ std::vector<EventResult> analyze_crash() {
   timeline.samples = {{TimePoint(11s), {.state = "solo", .single_copy_bytes = 1}},
                       {TimePoint(12s), {.state = "offline"}},
                       {TimePoint(13s), {.state = "solo"}}};
-  ResourceUsage usage{.duration = 1s, .disk = DiskUsage{{.write_count = 700}, 250ms}};
+  ResourceUsage usage{.duration = 1s, .disk = DiskUsage{{.write_count = 700}, 250ms, 3s, -4096}};
   usage.nodes[1] = {{1500ms, 500ms}, {{"io-0", {100ms, 0s}}, {"io-1", {600ms, 300ms}}}, mib};
   timeline.usage_samples = {{TimePoint(11s), usage}, {TimePoint(12s), usage}};
   timeline.interruptions = {
@@ -52,6 +52,8 @@ TEST(Breakdown, ChargesEachMeasurementToItsEvent) {
                                             {"busiest_thread_percent", 90},
                                             {"peak_anonymous_bytes", mib}}));
   EXPECT_EQ(crash["disk"]["busy_percent"], 25);
+  EXPECT_EQ(crash["disk"]["mean_queue_length"], 3);
+  EXPECT_EQ(crash["disk"]["growth_bytes_per_second"], -4096);
   EXPECT_EQ(crash["disk"]["writes_per_second"], 700);
   EXPECT_EQ(crash["drive_traffic"]["total"]["writes_per_host_write"], 0.7);
   EXPECT_EQ(crash["drive_traffic"]["journal"]["written_bytes_per_host_byte"], 2);
