@@ -55,7 +55,7 @@ The signal is shared by a controller's shards, because the busiest partition fal
 
 ## The disk without batteries
 
-**The cause of the long waits is not established, and no change was kept.** The runs are `large` with `--no-battery --no-fill`, on b07de53 or just after it, with experimental switches.
+**These runs did not establish the cause, and no change was kept.** [Later ones](../decisions/level-4-on-a-disk.md) did. The runs are `large` with `--no-battery --no-fill`, on b07de53 or just after it, with experimental switches.
 Each has 6 s of warm-up and 8 s with no fault. All but the first skip the final read-back, and the first lasted 10 s. The disk is virtio, with ext4 and the mount option `discard`.
 The last column is the time that the VM's CPUs waited for the hypervisor, over the whole run and its start. On VM 2 it covers two consecutive rows, and on VM 1 also a run that was stopped.
 
