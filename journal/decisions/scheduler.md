@@ -190,3 +190,16 @@ and the small writes' mean wait from 2.9 to 3.1 ms. One pair of real runs was in
 - If many equal hosts overload the array with small writes, none of them is ahead of its share, and a light host waits as long as they do.
 - Large writes wait up to 830 ms where the collector is the limit, and about 600 ms beyond an outage in 1 of 30 seeds.
 - With level 3 or 4 as its format, `MixedTraffic` gets less than the 80% of the drives' raw rate that it demands, since it does not count metadata or parity.
+
+## The order of claims
+
+Claims on the floor's frames first went to the oldest write. The audit's `kill_beside_bulk_writes` without batteries showed what that costs: a restore has 2 s of writes queued, each
+older than another volume's write of 70 KiB, which then waited for all of them. These are the longest waits of 12 runs each, on a busy 32-core VM.
+
+| Version | Median | Worst |
+|---|---|---|
+| Release 1.3.0 | 0.41 s | 0.74 s |
+| By age | 0.75 s | 2.32 s |
+| By priority between volumes, and by age within one | 0.24 s | 0.76 s |
+
+By priority alone, a forwarded write of 1 MiB starved behind its own volume's later writes (`ForwardedWriteStarvation`).

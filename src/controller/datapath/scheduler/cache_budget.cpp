@@ -87,22 +87,31 @@ bool CacheBudget::is_contended() const {
 
 bool CacheBudget::needs_claim(const Demand& demand) const {
   return demand.request_class == RequestClass::large_write && is_paced(demand) &&
-         (free_frame_count_ < floor_frame_count_ + count_frames(demand) ||
-          claim_.first_arrival_time < now_ - demand.age);
+         (free_frame_count_ < floor_frame_count_ + count_frames(demand) || is_behind_claim(demand));
+}
+
+// Between volumes the priority decides, or every write of a deep queue would precede the others.
+// Within one the age does, since a write loses priority when a later one starts during its retry.
+bool CacheBudget::is_behind_claim(const Demand& demand) const {
+  return demand.volume_id == claim_.volume_id ? claim_.first_arrival_time < now_ - demand.age
+                                              : claim_.zero_priority_time < now_ - demand.priority;
 }
 
 bool CacheBudget::claim_frames(const Demand& demand, bool is_due) {
-  if (claim_.first_arrival_time < now_ - demand.age) {
+  if (is_behind_claim(demand)) {
     return false;
   }
-  claim_ = {now_ - demand.age, now_ + claim_retention, is_due ? count_frames(demand) : 0};
+  claim_ = {.volume_id = demand.volume_id,
+            .first_arrival_time = now_ - demand.age,
+            .zero_priority_time = now_ - demand.priority,
+            .expiry_time = now_ + claim_retention,
+            .due_frame_count = is_due ? count_frames(demand) : 0};
   return is_due && free_frame_count_ >= count_frames(demand);
 }
 
 void CacheBudget::charge_write(const Demand& demand) {
   free_frame_count_ = subtract_saturating(free_frame_count_, count_frames(demand));
-  if (demand.request_class == RequestClass::large_write &&
-      now_ - demand.age <= claim_.first_arrival_time) {
+  if (demand.request_class == RequestClass::large_write && !is_behind_claim(demand)) {
     claim_ = {};
   }
 }

@@ -23,10 +23,10 @@ class CacheBudget {
   // Returns whether small writes take so many frames that the excess ones are paced.
   bool is_contended() const;
 
-  // Returns whether a large write would take frames of the floor, or an older one has claimed them.
+  // Returns whether a large write would take frames of the floor, or is behind another's claim.
   bool needs_claim(const Demand& demand) const;
-  // Makes later large writes wait for it. With `is_due`, small writes also leave it its frames.
-  // Returns whether it may take them now.
+  // Makes large writes of a lower priority wait for it. With `is_due`, small writes also leave it
+  // its frames. Returns whether it may take them now.
   bool claim_frames(const Demand& demand, bool is_due);
   void charge_write(const Demand& demand);
 
@@ -40,11 +40,14 @@ class CacheBudget {
 
  private:
   struct Claim {
+    VolumeId volume_id = 0;
     TimePoint first_arrival_time = TimePoint::max();
+    TimePoint zero_priority_time = TimePoint::max();  // Its priority is the time since then.
     TimePoint expiry_time = TimePoint::min();
     uint64_t due_frame_count = 0;
   };
 
+  bool is_behind_claim(const Demand& demand) const;
   bool is_paced(const Demand& demand) const;
   double get_headroom(double withheld_frame_count) const;
 

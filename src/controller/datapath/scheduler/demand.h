@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/base/ids.h"
 #include "controller/control_plane/wait_times.h"
 #include "controller/datapath/scheduler/headroom.h"
 #include "controller/datapath/scheduler/volume_limiter.h"
@@ -17,6 +18,7 @@ struct Demand {
   Duration priority{};      // See ResourceScheduler::compute_priority.
   bool has_started_slices = false;
   bool must_finish = false;  // Its remaining slices start at once.
+  VolumeId volume_id = 0;
   uint64_t volume_record_count = 0;
   bool has_volume_writes_in_flight = true;
   bool is_volume_journaling = false;  // Its commits wait for the drives.

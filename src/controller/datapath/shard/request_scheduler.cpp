@@ -125,6 +125,7 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
           !owner.is_accepting_requests() ||
           is_about_to_expire(request, round_.time + 2 * shard_.resources.get_commit_latency(
                                                             owner.is_journaling())),
+      .volume_id = request.volume_id,
       .volume_record_count = volume.get_log().get_record_count(),
       .has_volume_writes_in_flight = owner.has_writes_in_flight(),
       .is_volume_journaling = owner.is_journaling(),

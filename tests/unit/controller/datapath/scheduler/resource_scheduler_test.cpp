@@ -96,6 +96,21 @@ TEST_F(ResourceSchedulerTest, LargeWriteBelowTheFloorGetsItsFramesAndThenWaitsFo
   EXPECT_EQ(get_reason(small_demand), WaitReason::none);
 }
 
+TEST_F(ResourceSchedulerTest, OlderWriteOfADeepQueueDoesNotTakeTheClaimOfAHigherPriority) {
+  Demand backlogged = make_old(large_demand, 2s);
+  backlogged.priority = 200ms;
+  backlogged.volume_id = 2;
+  const Demand other = make_old(large_demand);
+  free_frame_count_ = 100;
+  ASSERT_EQ(get_reason(other), WaitReason::cache_space);
+  ASSERT_EQ(get_reason(backlogged), WaitReason::cache_space);
+
+  free_frame_count_ = 400;
+
+  EXPECT_EQ(get_reason(backlogged), WaitReason::cache_space);
+  EXPECT_EQ(get_reason(other), WaitReason::none);
+}
+
 TEST_F(ResourceSchedulerTest, ClaimOfAWriteThatIsNotRetriedExpires) {
   free_frame_count_ = 100;
   ASSERT_EQ(get_reason(make_old(large_demand)), WaitReason::cache_space);
