@@ -26,7 +26,7 @@ The limits, the workload and the seeds are unchanged, and directed tests still g
 | Part | Before | Now |
 |---|---|---|
 | A command's service time | Level 2's checkpoint, and twice its bytes | The steps and bytes of the current level and mode, the TCP window and the scheduling delays (`hardware_model.cpp`). A mirrored volume gets no time for the journal |
-| The amount that counts | The queue when the wait began | The longest queue during the wait |
+| The amount that counts | The queue when the wait began | The longest queue of each volume during the wait |
 | A stall | No command of its host and volume completes within the limit | The same. While a command has not left its host's queue, any volume counts |
 | A slowdown | Over 2 seeds in 3,000 needed an allowance | All long queues of a run together take over 65% of their modeled time, plus 5 s |
 | An owner that a fault delays by under 23 ms a message | No allowance | The delay is part of the model, for each attempt. Over 2 such **degraded** seeds fail a run |
@@ -65,6 +65,9 @@ The same defects ran again after the changes below. Level 4's seeds take 45% of 
 | The starved volume | 1,000 | 18, 4 | 11 | 77%, fails |
 | Level 4: each checkpoint sleeps for twice as long as its map and root took | 1,500 | 6, 1 | 2 | 56%, fails |
 | Level 4: half of the capped rate | 1,500 | 7, 0 | 1 | 54%, fails |
+
+The amount was first the longest queue of all volumes together. Commands of idle shards used it up, which failed about one level 4 seed in 4,000. With each volume counted apart, two of three such
+seeds pass. The starved volume then fails 8 of 1,000 seeds, against 16 with the old check, and the run fails its drain time at 80%.
 
 ## Mixed traffic through a bottleneck
 

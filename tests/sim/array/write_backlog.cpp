@@ -5,7 +5,7 @@
 namespace dyad::sim {
 
 void WriteBacklog::record_submission(const HostIo& io) {
-  outstanding_amount_ += compute_amount(io, io.length_bytes);
+  outstanding_amounts_[io.volume_id] += compute_amount(io, io.length_bytes);
 }
 
 void WriteBacklog::record_completion(const HostIo& io, uint32_t start_offset, uint32_t end_offset,
@@ -21,15 +21,17 @@ void WriteBacklog::record_completion(const HostIo& io, uint32_t start_offset, ui
   conditions.fault_delay = {};
   const Completion& completion = completions_.emplace_back(
       Completion{.time = time,
+                 .volume_id = io.volume_id,
                  .amount = compute_amount(io, end_offset) - compute_amount(io, start_offset),
-                 .outstanding_amount = outstanding_amount_,
+                 .outstanding_amount = outstanding_amounts_[io.volume_id],
                  .service_time = {compute_time(conditions), degraded_time}});
-  outstanding_amount_ -= completion.amount;
+  outstanding_amounts_[io.volume_id] -= completion.amount;
   interval_service_time_ += completion.service_time.nominal;
 }
 
 void WriteBacklog::remove_remainder(const HostIo& io, uint32_t completed_bytes) {
-  outstanding_amount_ -= compute_amount(io, io.length_bytes) - compute_amount(io, completed_bytes);
+  outstanding_amounts_[io.volume_id] -=
+      compute_amount(io, io.length_bytes) - compute_amount(io, completed_bytes);
 }
 
 void WriteBacklog::end_interval(Duration duration, bool is_undisturbed) {
@@ -38,21 +40,27 @@ void WriteBacklog::end_interval(Duration duration, bool is_undisturbed) {
     drain_times_.modeled += interval_service_time_;
   }
   interval_service_time_ = {};
-  has_long_queue_ = outstanding_amount_ > included_queueing_time;
+  Duration outstanding_amount{};
+  for (const auto& [volume_id, amount] : outstanding_amounts_) {
+    outstanding_amount += amount;
+  }
+  has_long_queue_ = outstanding_amount > included_queueing_time;
 }
 
 WriteBacklog::Allowance WriteBacklog::get_queueing_allowance(Duration start_time) const {
   const auto first = std::ranges::upper_bound(completions_, start_time, {}, &Completion::time);
   const std::span completions(first, completions_.end());
-  Duration remaining_amount{};
+  std::map<VolumeId, Duration> remaining_amounts;
   for (const Completion& completion : completions) {
-    remaining_amount = std::max(remaining_amount, completion.outstanding_amount);
+    Duration& amount = remaining_amounts[completion.volume_id];
+    amount = std::max(amount, completion.outstanding_amount);
   }
   Allowance completed;
   Duration elapsed{};
   for (const Completion& completion : completions) {
+    Duration& remaining_amount = remaining_amounts[completion.volume_id];
     if (remaining_amount <= Duration()) {
-      break;
+      continue;
     }
     remaining_amount -= completion.amount;
     completed.nominal += completion.service_time.nominal;

@@ -3,11 +3,13 @@
 //
 // The array sees only the first commands of each of the hosts' queues, and its shards are
 // independent, so it cannot serve them all in order. A command's allowance is therefore the time
-// to drain the longest queue that there was during its wait. None of these adds to it:
+// to drain the longest queue that each volume had during its wait. None of these adds to it:
 // - a stall, since only completed commands count;
 // - a slow array, since a command counts for at most the time that the hardware needs for it;
-// - starvation, since it stops growing once the amount of that queue is complete.
+// - starvation, since it stops growing once the amount of those queues is complete.
 #pragma once
+
+#include <map>
 
 #include "sim/array/hardware_model.h"
 
@@ -58,8 +60,9 @@ class WriteBacklog {
   // what its submission has added.
   struct Completion {
     Duration time;
+    VolumeId volume_id;
     Duration amount;
-    Duration outstanding_amount;  // Just before it.
+    Duration outstanding_amount;  // Of its volume, just before it.
     Allowance service_time;
   };
 
@@ -68,7 +71,7 @@ class WriteBacklog {
   const ArrayOptions& options_;
   Callback<ServiceConditions(VolumeId)> get_conditions_;
   std::vector<Completion> completions_;
-  Duration outstanding_amount_{};
+  std::map<VolumeId, Duration> outstanding_amounts_;
   bool has_long_queue_ = false;  // At the start of the interval.
   Duration interval_service_time_{};
   DrainTimes drain_times_;

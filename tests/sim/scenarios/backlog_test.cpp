@@ -310,6 +310,18 @@ TEST_F(QueueingAllowance, CoversTheLongestQueueDuringTheWait) {
   EXPECT_EQ(get_allowance(0s), 1200ms - WriteBacklog::included_queueing_time);
 }
 
+TEST_F(QueueingAllowance, CountsOnlyTheLongestQueueOfAnotherVolume) {
+  HostIo write = large_write;
+  write.volume_id = 2;
+  for (int index = 0; index < 900; ++index) {
+    backlog_.record_submission(write);
+    backlog_.record_completion(write, 0, write.length_bytes, time_ += 16ms);
+  }
+  EXPECT_EQ(get_allowance(0s), 0s);
+  complete_writes(100, 16ms);
+  EXPECT_EQ(get_allowance(0s), 1616ms - WriteBacklog::included_queueing_time);
+}
+
 TEST_F(QueueingAllowance, ExcludesWritesThatCompletedBeforeTheWait) {
   complete_writes(100, 16ms);
   EXPECT_EQ(get_allowance(1400ms), 0s);
