@@ -161,8 +161,18 @@ groups:
           summary: The file system under the drives of {{ $labels.array }} is over 80% full.
           remedy: *free_space
 
+      - alert: DyadPoolSpaceLow
+        expr: max by (array) (dyad_array_warnings{code="pool_space_low"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The overcommitted pool of {{ $labels.array }} is over 90% full.
+          remedy: Delete a volume, discard unused blocks, or grow the pool.
+
       - alert: DyadCapacityLow
-        expr: max by (array) (dyad_array_allocated_bytes / dyad_array_capacity_bytes) > 0.9
+        # The volumes of format level 4 are thin, so their sizes may exceed the drives'.
+        expr: >
+          max by (array) (dyad_array_allocated_bytes / dyad_array_capacity_bytes) > 0.9
+          unless max by (array) (dyad_array_format_level) >= 4
         labels: {severity: warning}
         annotations:
           summary: Volumes have over 90% of the capacity of {{ $labels.array }}.
