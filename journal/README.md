@@ -88,6 +88,7 @@ Benchmarks, profiles and test campaigns, with their methods and results.
 - [The baseline](measurements/baseline.md)
 - [A clean installation](measurements/clean-install.md)
 - [Cost of the fixes after 3f144f6](measurements/cost-of-the-fixes.md)
+- [PostgreSQL through drive failures and a controller swap](measurements/database-through-drive-faults.md)
 - [The first runs at full scale](measurements/dedicated-cpus.md)
 - [Drive faults beside the reference load](measurements/drive-faults.md)
 - [Seeds that exceed a pause limit](measurements/failing-seeds.md)
@@ -122,8 +123,10 @@ The symptom, cause and fix of each defect.
 - [A return of the addresses hung a Linux host](bugs/address-return-hangs-linux.md)
 - [All four paths failed together after a swap](bugs/adopted-paths-fail-together.md)
 - [Other hosts' connections closed a valid discovery queue](bugs/authentication-burst-closes-discovery.md)
+- [Reads waited for three drives without a named cause](bugs/blocked-reads-have-no-cause.md)
 - [A boot that first saw an old store refused the right one](bugs/boot-remembers-an-old-store.md)
 - [Limited volumes held the buffers that another volume's read needed](bugs/buffer-reserve-starves-command.md)
+- [The campaign counted its own copy of the drives as a pause](bugs/campaign-counts-its-own-copy.md)
 - [One host's READ CAPACITY loop stopped all writes](bugs/capacity-polling-stops-solo-writes.md)
 - [Two link flaps reset every path](bugs/carrier-flap-resets-all-paths.md)
 - [Nobody served addresses that were removed with the carrier](bugs/carrier-loss-with-address-removal.md)
@@ -176,6 +179,7 @@ The symptom, cause and fix of each defect.
 - [A flapping drive erased a ring's descriptors](bugs/flapping-drive-erases-ring-descriptors.md)
 - [A flapping mirror link could reset the rejoin's backoff](bugs/flapping-link-resets-backoff.md)
 - [A fleet upgrade continued past an unreachable canary](bugs/fleet-passes-unreachable-canary.md)
+- [A flood of writes stopped the rebuild of an array with few devices](bugs/flood-starves-evacuation.md)
 - [`host set-iqn --force` skipped the LUN reuse guard](bugs/forced-iqn-change-reuses-lun.md)
 - [A forwarded large write lost its turn in a full cache](bugs/forwarded-write-loses-its-turn.md)
 - [A limited volume's requests kept a large one out of the forwarding window](bugs/forwarding-window-starves-large-write.md)

@@ -33,3 +33,23 @@ Pacing by the threads' delay is the next step.
 
 A hung drive beside a full cache had made writes wait 1.1 to 1.7 s, which was taken for slow detection. Writes timed out after 0.2 s. The same scenario without any fault waits 923 ms,
 with a hung drive 1,001 ms, a failed one 1,200 ms and a slow one 794 ms (one run each).
+
+## What limits the idle rebuild
+
+A lab with 8 GiB of data in memory, and drives capped at 240 MB/s. Each run is `dyad drive fail N --wait`, and writes 450 to 495 MB. The VM's load average was 47 to 83.
+
+| | Share of the cap | The enclosure's CPU time, s |
+|---|---|---|
+| `--cores 2` | 58, 59, 67%, and in another lab 59, 63, 67% | 4.5, 5.4, 5.1 |
+| `--cores 4` | 84, 81, 88% | |
+| `--cores 2`, with a cap of 100 MB/s | 96% | |
+| `--cores 2`, with output buffers of up to 16 MiB pooled (not kept) | 65, 64, 70% | 4.6, 4.8, 4.9 |
+| `--cores 2`, with 3 segments of a partition at a time (not kept) | 63, 66, 67% | 4.6, 4.9, 4.9 |
+
+So pacing is not the limit. 80% of the cap needs 1.9 GB/s of reads, and the enclosure's two threads supplied about 1.5 GB/s. They copy each byte from the tmpfs, into the connection's output, again when that buffer
+grows, and into the socket. Copies were about 45% of one thread's samples. The guess that buffer growth mattered was wrong: neither variant changed the CPU time. Reading straight into the output would save one copy.
+
+## The usable share
+
+Deducting one region for each of 12 partitions gave 62.3% at 1 TiB. Those regions now come out of the 20% of slack, up to 2.5% of a drive, which gives 63.7%. It is a change of accounting, and frees nothing: if every
+partition strands a whole region, a full pool's segments are 82% live instead of 80%. The collector's cost at that fill was not measured.
