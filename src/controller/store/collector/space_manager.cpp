@@ -215,8 +215,12 @@ bool SpaceManager::has_room_for_moves() const {
   return table_.get_available_bytes(StreamKind::moved) > 0;
 }
 
+bool SpaceManager::is_paused() const {
+  return plan_time_ < pause_end_time_ || parts_.destager.is_controller_destaging_single_copies();
+}
+
 bool SpaceManager::needs_headroom() const {
-  const int64_t full_pool_target = plan_time_ < pause_end_time_
+  const int64_t full_pool_target = is_paused()
                                        ? plan_.min_headroom_page_count
                                        : plan_.preferred_headroom_page_count;
   // A grant normally comes first.
@@ -232,7 +236,7 @@ double SpaceManager::get_min_fill() const {
       context_.assignment.pool_shortage_region_count > 0) {
     return max_partition_fill;
   }
-  if (plan_time_ < pause_end_time_) {
+  if (is_paused()) {
     return 0;
   }
   return context_.drives.has_free_space(low_file_system_bytes) ? default_min_fill

@@ -19,8 +19,8 @@ namespace dyad {
 struct SpaceSettings {
   // The partition's share of the cache. It keeps reserved_cache_count times that free, if it can.
   uint64_t cache_page_count = 0;
-  // After a takeover, the drives are left to destage for this long, unless writes would wait.
-  Duration collection_pause = 20s;
+  // After a takeover, the drives are left to the hosts' backlog for this long, unless writes would wait.
+  Duration collection_pause = 1s;
   double max_adoption_fill = 0;  // See JournalStreamOptions.
 };
 
@@ -80,6 +80,8 @@ class SpaceManager {
   uint64_t count_journal_growth_segments() const;
   bool is_space_ample() const;
   bool has_room_for_moves() const;
+  // Returns whether it collects only what writes or the drives' file system need now.
+  bool is_paused() const;
   bool needs_headroom() const;
   // Returns the share of live pages in the allocated segments below which it collects without need.
   double get_min_fill() const;
