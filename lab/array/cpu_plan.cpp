@@ -44,12 +44,14 @@ CpuList CpuPlan::get_service_cpus() const {
   return cpus;
 }
 
+CpuList CpuPlan::get_host_cpus() const {
+  const auto cpus = std::span(shared_cpus_).subspan(has_dedicated_cpus() ? get_service_cpu_count() : 0);
+  return {cpus.begin(), cpus.end()};
+}
+
 CpuList CpuPlan::get_load_host_cpus(size_t host_index) const {
-  if (!has_dedicated_cpus()) {
-    return shared_cpus_;
-  }
-  const auto host_cpus = std::span(shared_cpus_).subspan(get_service_cpu_count());
-  return {host_cpus[host_index % host_cpus.size()]};
+  const CpuList cpus = get_host_cpus();
+  return has_dedicated_cpus() ? CpuList{cpus[host_index % cpus.size()]} : cpus;
 }
 
 }  // namespace dyad::lab

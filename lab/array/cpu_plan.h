@@ -19,10 +19,12 @@ class CpuPlan {
   bool has_dedicated_cpus() const { return !first_reactor_cpus_.empty(); }
   // Returns the `first_cpu` of a controller or of the enclosure.
   std::optional<uint32_t> get_first_reactor_cpu(Node node) const;
-  // For the link proxy, and for the hosts that are not part of a scenario's load.
+  // For the link proxy.
   const CpuList& get_shared_cpus() const { return shared_cpus_; }
   // For a scenario's runner, and for its array's threads other than the reactors.
   CpuList get_service_cpus() const;
+  // The exit of a host process on a service CPU would delay a takeover that follows it.
+  CpuList get_host_cpus() const;
   // A fixed CPU keeps a scheduler that packs tasks from queueing the hosts behind each other.
   CpuList get_load_host_cpus(size_t host_index) const;
 

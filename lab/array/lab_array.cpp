@@ -146,8 +146,22 @@ Status LabArray::pause_nodes(std::span<const Node> nodes) const {
 }
 
 Status LabArray::kill_nodes(std::span<const Node> nodes) const {
+  std::vector<ProcessId> children;
+  for (const ProcessId& leader : list_leaders(nodes)) {
+    for (const ProcessInfo& child : list_children(leader.pid)) {
+      if (child.group_id == leader.pid) {
+        children.push_back(child.id);
+      }
+    }
+  }
+  const std::vector<ProcessId> leaders = signal_nodes(nodes, SIGKILL);
+  // list_members reads all of /proc, on the CPUs that a controller's threads need in order to exit.
+  // Its partner detects the crash only after that exit.
   Status status;
-  for (const ProcessInfo& member : list_members(signal_nodes(nodes, SIGKILL))) {
+  for (const ProcessId& child : children) {
+    status.Update(wait_for_exit(child, signal_timeout));
+  }
+  for (const ProcessInfo& member : list_members(leaders)) {
     status.Update(wait_for_exit(member.id, signal_timeout));
   }
   return status;

@@ -51,9 +51,10 @@ std::optional<ProcessInfo> read_process_info(pid_t pid, std::string_view directo
   return info;
 }
 
-std::vector<ProcessInfo> list_tasks(const std::string& directory) {
+// Skips the names that are no task's ID.
+std::vector<ProcessInfo> read_tasks(const std::vector<std::string>& names, std::string_view directory) {
   std::vector<ProcessInfo> processes;
-  for (const std::string& name : list_directory(directory)) {
+  for (const std::string& name : names) {
     pid_t pid = 0;
     if (auto info =
             absl::SimpleAtoi(name, &pid) ? read_process_info(pid, directory) : std::nullopt) {
@@ -61,6 +62,10 @@ std::vector<ProcessInfo> list_tasks(const std::string& directory) {
     }
   }
   return processes;
+}
+
+std::vector<ProcessInfo> list_tasks(const std::string& directory) {
+  return read_tasks(list_directory(directory), directory);
 }
 
 std::string read_boot_id() {
@@ -138,6 +143,12 @@ std::vector<ProcessInfo> list_processes() { return list_tasks("/proc"); }
 
 std::vector<ProcessInfo> list_threads(pid_t pid) {
   return list_tasks(fmt::format("/proc/{}/task", pid));
+}
+
+std::vector<ProcessInfo> list_children(pid_t pid) {
+  const std::string text =
+      read_file(fmt::format("/proc/{0}/task/{0}/children", pid), 64 * kib).value_or("");
+  return read_tasks(absl::StrSplit(text, ' '), "/proc");
 }
 
 bool is_running(const ProcessId& id) {

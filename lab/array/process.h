@@ -46,6 +46,8 @@ StatusOr<ProcessId> start_process(const ProcessSpec& spec);
 std::vector<ProcessInfo> list_processes();
 // The IDs, names and CPU times are those of the threads.
 std::vector<ProcessInfo> list_threads(pid_t pid);
+// Returns the children of the process's first thread.
+std::vector<ProcessInfo> list_children(pid_t pid);
 bool is_running(const ProcessId& id);
 // Until its parent reaps it, a process that has exited still shows in the process table.
 bool is_reaped(const ProcessId& id);

@@ -99,8 +99,8 @@ class NodeMeter {
     for (lab::ProcessInfo& thread : lab::list_threads(pid)) {
       threads_[thread.id.pid] = std::move(thread);
     }
-    for (const uint64_t child : read_integers(fmt::format("/proc/{0}/task/{0}/children", pid))) {
-      read_process_tree(static_cast<pid_t>(child), usage);
+    for (const lab::ProcessInfo& child : lab::list_children(pid)) {
+      read_process_tree(child.id.pid, usage);
     }
   }
 

@@ -16,6 +16,7 @@ TEST(CpuPlan, DedicatesConsecutiveCpusAroundGaps) {
   EXPECT_EQ(plan.get_first_reactor_cpu(Node::enclosure), 20U);
   EXPECT_EQ(plan.get_shared_cpus(), (CpuList{3, 10, 22}));
   EXPECT_EQ(plan.get_service_cpus(), CpuList{3});
+  EXPECT_EQ(plan.get_host_cpus(), (CpuList{10, 22}));
   EXPECT_EQ(plan.get_load_host_cpus(1), CpuList{22});
   EXPECT_EQ(plan.get_load_host_cpus(2), CpuList{10});
 }
