@@ -94,6 +94,7 @@ Benchmarks, profiles and test campaigns, with their methods and results.
 - [Seeds that exceed a pause limit](measurements/failing-seeds.md)
 - [The independent audit](measurements/independent-audit.md)
 - [Format level 4 at full size](measurements/level-4-at-full-size.md)
+- [Takeovers at format level 4, in memory](measurements/takeover-at-level-4.md)
 - [The first runs of format level 4](measurements/level-4-first-runs.md)
 - [The seeds of format level 4](measurements/level-4-seeds.md)
 - [The longest wait at full load](measurements/longest-wait.md)

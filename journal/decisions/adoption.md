@@ -68,7 +68,7 @@ With `--scale 0.167 --cores 1`, which keeps each partition's rate, it carried th
 was not the limit, and destage wrote 0.07. The backlog grew from the first second: to 4.9 s after 9 s, and 8.0 s after 18 s. It hardly changed after that, and hosts completed 201,600 writes/s once the partner had returned.
 
 The cause is not established. The enclosure used 5.3 cores in the kernel, and its busiest thread 92% of one. This was the VM's first run, and its memory was not prefaulted, so the drive files may have waited for new pages.
-The two later runs on that VM wrote over 1,000 MB/s with under 4 cores in the enclosure's kernel. The next step is to repeat it with prefaulted memory, and then to look at admission and the reactors' CPU.
+The two later runs on that VM wrote over 1,000 MB/s with under 4 cores in the enclosure's kernel. [Shorter runs with and without touched memory](../measurements/takeover-at-level-4.md#uniform-writes-solo) support that.
 
 ## Mutations
 

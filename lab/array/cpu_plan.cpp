@@ -45,7 +45,8 @@ CpuList CpuPlan::get_service_cpus() const {
 }
 
 CpuList CpuPlan::get_host_cpus() const {
-  const auto cpus = std::span(shared_cpus_).subspan(has_dedicated_cpus() ? get_service_cpu_count() : 0);
+  const auto cpus =
+      std::span(shared_cpus_).subspan(has_dedicated_cpus() ? get_service_cpu_count() : 0);
   return {cpus.begin(), cpus.end()};
 }
 

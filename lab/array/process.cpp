@@ -52,7 +52,8 @@ std::optional<ProcessInfo> read_process_info(pid_t pid, std::string_view directo
 }
 
 // Skips the names that are no task's ID.
-std::vector<ProcessInfo> read_tasks(const std::vector<std::string>& names, std::string_view directory) {
+std::vector<ProcessInfo> read_tasks(const std::vector<std::string>& names,
+                                    std::string_view directory) {
   std::vector<ProcessInfo> processes;
   for (const std::string& name : names) {
     pid_t pid = 0;

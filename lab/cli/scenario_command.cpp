@@ -156,6 +156,8 @@ OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& comma
                  &Options::event_duration, parse_duration);
   set.add_option("--solo-duration", "Serve solo this long in each event, and before a cold restart",
                  &Options::solo_duration, parse_duration);
+  set.add_option("--rest-duration", "Run the load alone this long before each cycle",
+                 &Options::rest_duration, parse_duration);
   set.add_option("--failed-drives", "Fail this many drives before each event, at format level 4",
                  &Options::failed_drive_count, parse_failed_drive_count);
   set.add_option("--workload",

@@ -145,14 +145,16 @@ std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const 
     // Throttled drives fill no cache whose journal destage adopts, or whose pool is nearly full.
     const bool saturates =
         options.has_store() && (options.lacks_battery || options.profile == Profile::aged);
-    const std::string fill =
-        options.fills_cache ? format_step(saturates ? "saturate-cache" : "fill-cache") : "";
+    const std::string preparation =
+        (options.rest_duration ? format_step(format_run_action(*options.rest_duration), "rest")
+                               : "") +
+        (options.fills_cache ? format_step(saturates ? "saturate-cache" : "fill-cache") : "");
     const std::string trigger = options.fills_cache && !saturates ? ", when = \"cache-full\"" : "";
     if (options.failed_drive_count == 0) {
-      return fill + format_step(action, name, keys + trigger);
+      return preparation + format_step(action, name, keys + trigger);
     }
     // An upgrade does not begin during a rebuild.
-    return fill + format_drive_failures(options, trigger, kind == EventKind::upgrade) +
+    return preparation + format_drive_failures(options, trigger, kind == EventKind::upgrade) +
            format_step(action, name, keys);
   };
   const auto format_solo_steps = [](Duration duration) {
@@ -255,8 +257,9 @@ int64_t choose_drive_megabytes(const BenchmarkOptions& options, double total_rat
 uint64_t estimate_cycle_bytes(const BenchmarkOptions& options, double total_rate) {
   constexpr double overhead_factor = 1.3;
   constexpr Duration fill_and_resync_duration = 15s;
-  const std::chrono::duration<double> duration =
-      fill_and_resync_duration + options.event_duration + options.solo_duration.value_or(0s);
+  const std::chrono::duration<double> duration = fill_and_resync_duration + options.event_duration +
+                                                 options.solo_duration.value_or(0s) +
+                                                 options.rest_duration.value_or(0s);
   const double write_rate =
       total_rate * (options.has_uniform_writes ? 1 : 1 - skewed_read_fraction);
   return static_cast<uint64_t>(overhead_factor *

@@ -29,6 +29,8 @@ struct BenchmarkOptions {
   Duration event_duration = 2500ms;  // How long a controller stays away.
   // Replaces event_duration for that, and precedes each cold restart too.
   std::optional<Duration> solo_duration;
+  // Of the load alone before each cycle, in which a nearly full pool restores its takeover reserve.
+  std::optional<Duration> rest_duration;
   // So many drives fail just before each event, and are replaced after it.
   uint32_t failed_drive_count = 0;
   Workload workload{.name = "reference"};

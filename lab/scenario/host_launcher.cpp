@@ -211,8 +211,7 @@ Status HostLauncher::start_hosts(ChildGroup& group, const HostRun& run) {
         .variables = {run.variables[index]},
         .working_directory = output_directory_,
         .log_path = stem + ".log",
-        .cpus =
-            run.first_load_index == 0 ? plan.get_load_host_cpus(index) : plan.get_host_cpus()};
+        .cpus = run.first_load_index == 0 ? plan.get_load_host_cpus(index) : plan.get_host_cpus()};
     if (run.first_load_index) {
       spec.arguments.push_back(fmt::format("--load-scale={}", run.load_scale));
       std::ranges::copy(load_.host_flags, std::back_inserter(spec.arguments));

@@ -220,9 +220,8 @@ bool SpaceManager::is_paused() const {
 }
 
 bool SpaceManager::needs_headroom() const {
-  const int64_t full_pool_target = is_paused()
-                                       ? plan_.min_headroom_page_count
-                                       : plan_.preferred_headroom_page_count;
+  const int64_t full_pool_target =
+      is_paused() ? plan_.min_headroom_page_count : plan_.preferred_headroom_page_count;
   // A grant normally comes first.
   const int64_t target =
       plan_time_ >= shortage_end_time_

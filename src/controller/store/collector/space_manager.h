@@ -19,7 +19,8 @@ namespace dyad {
 struct SpaceSettings {
   // The partition's share of the cache. It keeps reserved_cache_count times that free, if it can.
   uint64_t cache_page_count = 0;
-  // After a takeover, the drives are left to the hosts' backlog for this long, unless writes would wait.
+  // After a takeover, the drives are left to the hosts' backlog for this long, unless writes would
+  // wait.
   Duration collection_pause = 1s;
   double max_adoption_fill = 0;  // See JournalStreamOptions.
 };

@@ -28,6 +28,13 @@ TEST(Benchmark, FailsDrivesBeforeEachEventOnlyAtLevel4) {
   EXPECT_THAT(text.substr(text.find("restart a")), HasSubstr("dyad drive replace 16"));
 }
 
+TEST(Benchmark, RestsBeforeItFillsTheCache) {
+  const std::string text = describe_scenario(
+      build_scenario({.cycle_count = 1, .events = "crash", .rest_duration = 15s}));
+  ASSERT_THAT(text, HasSubstr("fill-cache"));
+  EXPECT_LT(text.find("run 15000ms"), text.find("fill-cache"));
+}
+
 TEST(Benchmark, LargeProfileHasThinVolumesAndAWarmup) {
   const Scenario scenario = build_scenario({.scale = 1, .profile = Profile::large});
   EXPECT_EQ(scenario.array.volume_count, 96);

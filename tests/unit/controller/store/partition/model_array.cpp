@@ -530,6 +530,8 @@ void ModelArray::transfer_regions() {
 }
 
 PartitionStore& ModelArray::get_store() { return holder_->store; }
+DestageTotals& ModelArray::get_destage_totals() { return holder_->totals; }
+
 MemoryDrives& ModelArray::get_drives() { return holder_->drives.memory; }
 void ModelArray::delay_host_reads(absl::FunctionRef<void()> action) {
   holder_->drives.is_delaying_host_reads = true;

@@ -113,6 +113,7 @@ class ModelArray {
 
   PartitionStore& get_store();
   MemoryDrives& get_drives();
+  DestageTotals& get_destage_totals();  // Of the holder's controller.
   // The drives get the hosts' reads only after `action`, which must cancel none.
   void delay_host_reads(absl::FunctionRef<void()> action);
   void set_connected(bool is_connected);

@@ -106,7 +106,7 @@ TEST(PartitionSpace, BoundsDeadPagesByWhatTheFileSystemHasFree) {
   EXPECT_TRUE(array.verify_volumes());
 }
 
-TEST(PartitionSpace, MovesNothingAfterATakeoverUntilThePauseEnds) {
+TEST(PartitionSpace, MovesNothingAfterATakeoverUntilThePauseAndSingleCopiesEnd) {
   ArraySettings settings = growing_pool;
   settings.collection_pause = 20s;
   ModelArray array(1, settings);
@@ -115,7 +115,11 @@ TEST(PartitionSpace, MovesNothingAfterATakeoverUntilThePauseEnds) {
   array.take_over();
   ASSERT_TRUE(array.overwrite_pages(volume, 4 * volume.get_page_count()));
   EXPECT_EQ(count_moved_pages(array), 0U);
+  ++array.get_destage_totals().single_copy_shard_count;
   array.run_for(settings.collection_pause);
+  EXPECT_EQ(count_moved_pages(array), 0U);
+  --array.get_destage_totals().single_copy_shard_count;
+  array.run_for(1s);
   EXPECT_GT(count_moved_pages(array), 0U);
 }
 
