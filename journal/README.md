@@ -94,11 +94,11 @@ Benchmarks, profiles and test campaigns, with their methods and results.
 - [Seeds that exceed a pause limit](measurements/failing-seeds.md)
 - [The independent audit](measurements/independent-audit.md)
 - [Format level 4 at full size](measurements/level-4-at-full-size.md)
-- [Takeovers at format level 4, in memory](measurements/takeover-at-level-4.md)
 - [The first runs of format level 4](measurements/level-4-first-runs.md)
 - [The seeds of format level 4](measurements/level-4-seeds.md)
 - [The longest wait at full load](measurements/longest-wait.md)
 - [The survivor's memory grows with failovers (measured, not changed)](measurements/memory-grows-per-failover.md)
+- [Ten mixed workloads at full size](measurements/mixed-workloads.md)
 - [Can the simulator fail?](measurements/mutations.md)
 - [The overloaded seeds of format level 3](measurements/overloaded-seeds-at-level-3.md)
 - [Measurements during the development of 1.3.0](measurements/round-3-measurements.md)
@@ -107,6 +107,7 @@ Benchmarks, profiles and test campaigns, with their methods and results.
 - [Waits beside restores that did not reproduce at a smaller scale](measurements/small-writes-fall-behind-restore.md)
 - [Predicting whether one controller can carry the load](measurements/solo-capacity.md)
 - [The store's commands, single copies and memory](measurements/store-costs.md)
+- [Takeovers at format level 4, in memory](measurements/takeover-at-level-4.md)
 - [The cost of an operation](measurements/throughput.md)
 
 ## Bugs
