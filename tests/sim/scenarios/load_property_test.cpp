@@ -1,4 +1,6 @@
 // Properties of the scheduler for random mixes of traffic. See docs/admission.md.
+#include <numeric>
+
 #include "sim/scenarios/load_scenario.h"
 #include "support/seed_count.h"
 
@@ -325,6 +327,39 @@ TEST(JournaledBulk, DoesNotWaitForTheGatheringOfGroupsOnIdleDrives) {
   ASSERT_OK(scenario.array.run_for(1s));
   EXPECT_GT(bulk.count_written_bytes(start_time), 60 * mib);
   EXPECT_LT(small.find_longest_wait(start_time), 2 * unloaded_wait);
+}
+
+// Controller a's cache lacks all that b wrote alone, so every volume has records to load.
+TEST(ColdRestart, ReadsDoNotWaitForTheBackgroundLoadsOfManyVolumes) {
+  constexpr Duration storage_delay = 30ms;
+  std::vector<VolumeId> volume_ids(96);
+  std::iota(volume_ids.begin(), volume_ids.end(), 1);
+  IdleScenario scenario(
+      {.enclosure = {.max_storage_delay = storage_delay, .cached_read_percent = 0},
+       .volumes = std::vector<VolumeOptions>(volume_ids.size(), {.size_bytes = 4 * mib}),
+       .cache_bytes = 256 * mib,
+       .shard_count = 1,
+       .transfer_limit_bytes = 256 * kib,
+       .format_level = store_format_level,
+       .store = make_wide_store()});
+  SimulatedArray& array = scenario.array;
+  scenario.a.kill();
+  RandomLoad writes(array, 0, {.volume_ids = volume_ids, .length_bytes = 32 * kib});
+  ASSERT_OK(array.poll_until([&] { return writes.count_written_bytes({}) > 27 * mib; }, 60s));
+  writes.stop();
+  ASSERT_OK(array.wait_until([&] { return array.get_hosts()[0].is_idle(); }));
+  scenario.b.kill();
+  scenario.a.start();
+  ASSERT_OK(array.poll_until(
+      [&] {
+        const auto* control_plane = scenario.a.get_control_plane();
+        return control_plane != nullptr && control_plane->get_view().state == RedundancyState::solo;
+      },
+      5s));
+  const RandomLoad reads(array, 1,
+                         {.volume_ids = volume_ids, .read_percent = 100, .max_depth = 16});
+  ASSERT_OK(array.run_for(2s));
+  EXPECT_LT(reads.find_longest_wait({}), 2 * storage_delay);
 }
 
 std::string name_parameters(const testing::TestParamInfo<LoadProperty::ParamType>& info) {

@@ -7,6 +7,9 @@
 namespace dyad {
 namespace {
 
+// Loads share the core and the drive queue with hosts' requests. So a shard's volumes divide
+// shard_background_load_count among them, and each has from 1 to max_background_load_count.
+constexpr size_t shard_background_load_count = 32;
 constexpr size_t max_background_load_count = 8;
 // Each load repeats a read and a repair request, whose queue at the partner is bounded.
 constexpr size_t max_shard_damaged_load_count = 1024;
@@ -23,12 +26,25 @@ RecordLoader::RecordLoader(ShardContext& shard, VolumeLog& log, VolumeJournal& j
   log_.on_data_missing = [this](const CachedRecord& record) { request_load(record); };
   if (!log.is_complete()) {
     background_.emplace(log, 0);
+    ++shard_.loading_volume_count;
   }
 }
 
 RecordLoader::~RecordLoader() {
   log_.on_data_missing = nullptr;
   set_damaged_load_count(0);
+  end_background_loads();
+}
+
+void RecordLoader::end_background_loads() {
+  shard_.loading_volume_count -= background_ ? 1 : 0;
+  background_.reset();
+}
+
+size_t RecordLoader::get_background_load_limit() const {
+  return damaged_load_count_ +
+         std::clamp<size_t>(shard_background_load_count / shard_.loading_volume_count, 1,
+                            max_background_load_count);
 }
 
 void RecordLoader::set_damaged_load_count(size_t load_count) {
@@ -46,11 +62,11 @@ void RecordLoader::request_load(const CachedRecord& record) {
 
 bool RecordLoader::poll() {
   for (size_t step = 0; background_ && step < max_background_step_count &&
-                        loads_.size() < max_background_load_count + damaged_load_count_;
+                        loads_.size() < get_background_load_limit();
        ++step) {
     const CachedRecord* record = background_->get_next();
     if (record == nullptr || log_.is_complete()) {
-      background_.reset();
+      end_background_loads();
       break;
     }
     background_->advance();

@@ -36,6 +36,8 @@ class RecordLoader {
   };
 
   void request_load(const CachedRecord& record);
+  void end_background_loads();
+  size_t get_background_load_limit() const;
   void set_damaged_load_count(size_t load_count);
   void start_attempt(Load& load, CachedRecord& record);
   void ask_partner(Load& load);

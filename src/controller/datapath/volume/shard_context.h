@@ -39,7 +39,8 @@ struct ShardContext {
   // Cache hits that wait for the answer to a probe, oldest first.
   RequestList unconfirmed_reads;
   Callback<void(ReservationChange)> store_reservations;
-  size_t damaged_load_count = 0;  // See RecordLoader.
+  size_t damaged_load_count = 0;    // See RecordLoader.
+  size_t loading_volume_count = 0;  // Whose RecordLoader has background loads left.
 
   ForwardingContext get_forwarding_context() { return {reactor, options, link, seniority}; }
   // Call it when `request` needs no further check for safety rule 12.
