@@ -125,6 +125,7 @@ The symptom, cause and fix of each defect.
 - [A return of the addresses hung a Linux host](bugs/address-return-hangs-linux.md)
 - [All four paths failed together after a swap](bugs/adopted-paths-fail-together.md)
 - [Other hosts' connections closed a valid discovery queue](bugs/authentication-burst-closes-discovery.md)
+- [Three backlogs at format level 4](bugs/backlogs-at-level-4.md)
 - [Reads waited for three drives without a named cause](bugs/blocked-reads-have-no-cause.md)
 - [A boot that first saw an old store refused the right one](bugs/boot-remembers-an-old-store.md)
 - [Limited volumes held the buffers that another volume's read needed](bugs/buffer-reserve-starves-command.md)

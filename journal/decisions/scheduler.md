@@ -183,7 +183,7 @@ and the small writes' mean wait from 2.9 to 3.1 ms. One pair of real runs was in
 - Without batteries, appends at depth 1 that need commits within 6.7 ms fall behind beside bulk writes (KI-54).
 - Bulk writes yield only to a backlog on their own controller.
 - Urgent destage does not yield to a backlog on its core. `backlog-after-outage` at scale 0.15 and level 4 waited 5.0 s after an outage of 2 s and a boot, and fails its pause limit.
-  Its small writes need nearly all of what the drives carry for a solo controller. `small-writes-fall-behind-restore` and `restore-beside-oltp` pass, with small waits of up to 387 and 209 ms outside an outage.
+  Its small writes need nearly all of what the drives carry for a solo controller, and [one cause was a defect](../bugs/backlogs-at-level-4.md). `small-writes-fall-behind-restore` and `restore-beside-oltp` pass, with small waits of up to 387 and 209 ms outside an outage.
 - At level 3, 5 of 20 solo seeds of `OverloadProperty` have a write that waits over 2 s (KI-91). Write-throughs take 160 to 360 ms there, in one window with journaled writes that take a few, and the fast ones
   keep it large. Counting a write-through's latency twice did not help, nor did a pause of growth after a late one. The first version had such a wait in 3 of 10 seeds of an earlier form of the test, with 0.7 s outstanding.
 - Excess writes get only a sixteenth of destage while other small writes overload the array, where the first version gave them half.
