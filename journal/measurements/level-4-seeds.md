@@ -50,3 +50,19 @@ So arrays with batteries now have the last row, and the others keep 16 MiB/s and
 - **The journal's roots.** A segment of 16 KiB units holds about four groups, and takes a root to name it and one to free it. In one seed, about 100 roots a second were most of the
   foreground's 6 MB/s, for 1 MB/s of host writes. Real units have up to 4 MiB.
 - **Path resets.** Once a queue exceeds the 250 ms I/O timeout, a host with a long keep-alive timeout resets its paths, and its writes execute again. One command took 53 attempts (KI-42).
+
+## Seeds 120,001 to 140,000
+
+They ran once, on the product of commit be81ae54 with the pause check of 8801495b. **8 failed, so the aim of none was missed.** None lost data, gave a wrong answer or crashed. 35 were
+overloaded and 6 degraded, where a run allows 4. Long queues took 46% of their modeled time.
+
+| Seeds | Cause |
+|---|---|
+| 122698, 122903, 136653 | No fault, and over 100 requests outstanding on units of 16 KiB. Writes complete throughout, hosts repeat commands up to 7 times, and one waits beyond its allowance |
+| 132542 | No fault, and 45 requests outstanding. A write of 12 KiB waits 1 s while 280 others complete, and its host resets its paths to b. Not diagnosed further |
+| 133887 | The owner's enclosure link carries 1 MiB/s, and two requests do not complete in 2 s. Probably KI-64 |
+| 136154 | One connection from b to the enclosure is cut after failed writes, and no write completes for 1.7 s. Not diagnosed further |
+| 126610 | The pool fills during a rebuild, which then does not end. An upgrade waits for it |
+| 139695 | A rebuild does not end within 20 s, in a small pool of 12 devices with 10 + 2 columns. Not diagnosed further |
+
+At that rate, CTest's 1,500 seeds fail for about 45% of the commits that change level 4's timing.
