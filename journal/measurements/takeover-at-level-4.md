@@ -13,7 +13,7 @@ A run of 60 s needs more memory than this VM has, so these are `large` with 2 s 
 | Where the time goes | New pages come from the hypervisor | New pages were touched just before | Limit |
 |---|---|---|---|
 | Solo period | 15 s | 20 s | |
-| Writes/s | 150,000 | 150,000 | 174,000: the cap of 1,200 MB/s at 1.7 bytes per byte |
+| Writes/s | 150,000 | 150,000 | 170,000: the cap of 1,200 MB/s at 1.72 bytes per byte |
 | Longest wait, ms; its start after the crash | 233; 5.5 s | **36**; 74 ms | About 8: two transactions, and one gathering interval |
 | Half, 90% and all of the hosts, ms | 189, 219, 233 | 28, 31, 36 | |
 | p50; p99, ms | 8.7; 95 | 4.0; 11 | |
@@ -41,14 +41,23 @@ Samples of every CPU at 2 kHz show what two crashes with a full cache did until 
 | The lab reads all of `/proc` to find the killed processes | 1.2 to 12 ms | 2.5 to 9 ms |
 
 All of that shared the three service CPUs. So the lab now keeps its fill hosts on the hosts' CPUs, and reads `/proc` only after the controller has exited. This corrects the measurement, and is no gain of the product.
-Its effect is not measured yet.
+
+These runs of `large` alternated on a second such VM, with new pages from its hypervisor, 2 s of warm-up and a restart 0.5 s after each of four crashes. A fourth run timed out with its batch. **They are too disturbed to establish a gain.**
+
+| Lab | Detection, ms | Longest wait in the crash, ms | Worst rejoin or failback, ms | CPU wait for the hypervisor |
+|---|---|---|---|---|
+| Before | 2.3, 4.9, 8.6, 10.7 | 222, 211, 1,790, 1,753 | **6,027** | 550 s in 103 s |
+| After | 4.3, 3.3, 3.7, 3.6 | 178, 113, 47, 63 | **2,409** | 142 s in 56 s |
+| Before | 7.5, 3.1, 6.4, 2.1 | 76, 59, 53, 31 | Within 1 s | 80 s in 46 s |
+
+The first two runs exceeded the pause limit during resyncs. The waits follow the hypervisor's, but they were not profiled, and the early restart with a full cache may contribute.
 
 In the 33 ms after crash 2, the survivor's busiest shard was never idle, and 9 of its 66 samples were page faults. The enclosure's drive threads were idle for 72 to 83% of them, except one. So the backlog drains at the rate of one core.
 
 ## The aged pool
 
-These are `--scale 0.1` on a busy 32-core VM, where the run with no fault waits 20 to 40 ms. **The long waits after a crash were waits for space, and had mostly begun before it.** The first suspects were wrong:
-the cold map cache and the segment table do not show, since the first cycle of each run has them too and waited 36 to 68 ms.
+These are `--scale 0.1` on a busy 32-core VM, where the load alone waits 20 to 70 ms. **The long waits after a crash were waits for space, and had mostly begun before it.** The first suspects were wrong:
+the cold map cache and the segment table do not show, since the first cycle of each run has them too and waited 36 to 101 ms.
 
 The pool keeps [three caches free](../../docs/store-formats.md#collection-and-space) for a takeover. The ageing and each cycle's fill use that reserve up, and the next cycle began 0.5 s later. Writes then wait for the collector, which the wait metric counts as `conflict`.
 
@@ -61,6 +70,9 @@ The pool keeps [three caches free](../../docs/store-formats.md#collection-and-sp
 | The new pause, with those 15 s | 0.7 in each | 54, 36, 71, 37 | 101, 51, 125, 61 |
 
 So only rested cycles have the target's full cache. `--rest-duration` adds the rest. The pacing probably failed because some of six reference hosts also count as floods.
+
+At the full rate on the second VM, with `--scale 0.4 --rate 150000 --hosts 60 --rest-duration 8s`, two crashes waited 34 and 47 ms, their rejoins 23 and 19, and their failbacks 34 and 14. The load alone waited 21 and 14 ms.
+Detection took 1.4 and 1.0 ms, the fence 4.5 and 5.5, and the recovery 2.6 and 3.1. The enclosure's busiest thread used over 90% of its core. The fill left only 1.7 and 1.6 GiB dirty, of 3.0.
 
 **The collector's pause** lasted 20 s from each change of holder, a failback included, so the reserve was not restored. And it did not cover the partitions that the survivor already had. It now lasts 1 s, and for as long as the controller has single copies.
 
@@ -77,6 +89,7 @@ By calculation it cannot end the wait: a journaled write takes 2.2 pages until i
 
 | Target | Cause |
 |---|---|
-| Crash 20; 40 ms | The takeover takes 10 to 13 ms, and the busiest shard then drains the backlog on one core |
+| Crash 20; 40 ms | The takeover takes 9 to 13 ms, and the busiest shard then drains the backlog on one core |
+| Planned events, the cold restart, and `cached` | Not profiled |
 | `aged` without a rest | The reserve, as above |
 | 512 MiB at any capacity | The segment table stays resident: 108 bytes for each segment, so about 216 MiB in a full pool of 15 TiB drives. Its callers read entries without waiting, so eviction needs new interfaces. Units of twice the size would halve it, and double every open segment |
