@@ -39,7 +39,7 @@ A crash, 2.5 s solo and a swap, on a new array and a quiet VM, before the fall. 
 | Disk: busy; writes/s; MB/s; of which new space | 99%; 23,700; 1,102; 1,079 | 90%; 22,400; 735; 703 | 91%; 26,300; 613; 584 | 88%; 25,100; 576; 540 |
 | Bytes per host byte: journal, destage | 1.33, 1.62 | 0.84, 0.97 | 1.48, 0.12 | 1.40, 0.07 |
 
-Hosts wait for the disk. The run with batteries is the worst of four, and its tail is long: most requests took 35 ms while some hosts were 2 s behind. **That tail is not diagnosed.**
+Hosts wait for the disk. The run with batteries is the worst of four, and its tail is long: most requests took 35 ms while some hosts were 2 s behind. **That tail is not diagnosed:** three traces of it ran on a VM whose CPUs waited 440 s or more.
 The cache is 99% full in it, because the fill leaves 240 MB, the load dirties about 190 MB/s, and destage shares the disk with the journal. These runs also had the last option of the next table.
 
 ## Options
@@ -83,7 +83,7 @@ Longest waits are in ms.
 | No batteries, 150,000 op/s | 470 to 580, until the journals reach about 7 GB | The fall comes after 15 to 25 s, and waits reach 5 to 11 s |
 | No batteries, 75,000 op/s | 290 | Waits of 6 to 11 s after 27 s |
 | No batteries, 50,000 op/s | 210 to 500 | 9 s, on a VM whose CPUs waited 227 s |
-| No batteries, 40,000 op/s | 130 to 410 | Every promise held for 33 s, through all five events |
+| No batteries, 40,000 op/s | 130 to 410 | Every promise held for 33 s, through all five events. [Five cycles](../../docs/performance.md#on-a-disk) failed on a VM whose CPUs waited 232 s, where the limit program waited 549 and 512 ms |
 
 The journal's bytes rise to 1.8 for each host byte at 40,000 op/s, since groups are small. Longer gathering while the disk is fast would save new space, and cost latency.
 
