@@ -83,7 +83,7 @@ Longest waits are in ms.
 | No batteries, 150,000 op/s | 470 to 580, until the journals reach about 7 GB | The fall comes after 15 to 25 s, and waits reach 5 to 11 s |
 | No batteries, 75,000 op/s | 290 | Waits of 6 to 11 s after 27 s |
 | No batteries, 50,000 op/s | 210 to 500 | 9 s, on a VM whose CPUs waited 227 s |
-| No batteries, 40,000 op/s | 130 to 410 | Every promise held for 33 s, through all five events. [Five cycles](../../docs/performance.md#on-a-disk) failed on a VM whose CPUs waited 232 s, where the limit program waited 549 and 512 ms |
+| No batteries, 40,000 op/s | 130 to 410 | Every promise held for 33 s, through all five events. [Five cycles](#two-runs-at-40000-ops-on-an-idle-vm) failed on a VM whose CPUs waited 232 s, where the limit program waited 549 and 512 ms |
 
 The journal's bytes rise to 1.8 for each host byte at 40,000 op/s, since groups are small. Longer gathering while the disk is fast would save new space, and cost latency.
 
@@ -95,3 +95,22 @@ Writing free units ahead of need would use the disk's idle time for that. It is 
 KI-75 was thought to come from groups of one record. Two hosts with eight writes of 1 MiB each, beside small writes, reproduce its waits on drives in memory that are capped at 16 MB/s, even before a fault.
 One host reset its paths 158 times in 40 s, and the drives wrote 2.9 bytes for each byte that hosts completed, or 48 at 8 MB/s. Level 3 also waited 40 s. One such write takes the drives 80 ms, so four that have started exceed
 the hosts' timeout of 250 ms, and each retry is journaled again. That cause is inferred, and is KI-42's. It needs a limit on the started large writes of both controllers together, which is not built.
+
+## Two runs at 40,000 op/s on an idle VM
+
+These are of 0da96273, with `large` and its warm-up of 60 s, and 68 GB free in the file system. The limit program did not run beside them. Neither had a host error, a lost write or a stale read.
+
+| | No batteries, `--no-fill`, two cycles | Batteries, a full cache, one cycle |
+|---|---|---|
+| Verdict | Every promise held | Four events passed. The last, a drain, waited 12.7 s |
+| No fault: p50; p99, ms | 7.6; 25 | 0.17; 0.35, with a cache that was not yet full |
+| Crash: half, 90% and all of the hosts, median ms | 73, 80, 84 | 74, 82, 86 |
+| Detect, fence, recover, backlog, ms | 6.6, 8.9, 30, 27 | 1.1, 19, 7.9, 45 |
+| The disk in a crash: busy; new space, MB/s | 88%; 123 | 99%; 1,016 |
+
+In the drain, the disk wrote 322 MB/s of new space, and the file system filled. The two causes are not separated. Destage then wrote 3.9 bytes for each host byte and the journal 1.5, while hosts
+completed 29,300 op/s. The journal needed only about 150 MB/s, so **destage still takes a slow disk from the hosts.** That inversion is the next thing to fix, before writing ahead of need.
+
+Five cycles without batteries had failed earlier, on a VM whose CPUs waited 232 s. Their median and worst waits were 106 and 305 ms in a crash, 61 and 89 in a swap, 178 and 1,609 in a drain, 230 and 287 in a hang, and 654 and 964 with both killed.
+
+Both runs lowered or removed the scenario's `renew_array_below`. With its default, the first renewed its array after each warm-up, and reached no event in three attempts (KI-99).
