@@ -95,6 +95,7 @@ Benchmarks, profiles and test campaigns, with their methods and results.
 - [The independent audit](measurements/independent-audit.md)
 - [Format level 4 at full size](measurements/level-4-at-full-size.md)
 - [The first runs of format level 4](measurements/level-4-first-runs.md)
+- [Format level 4 in memory: every event in three profiles](measurements/level-4-in-memory.md)
 - [The seeds of format level 4](measurements/level-4-seeds.md)
 - [The longest wait at full load](measurements/longest-wait.md)
 - [The survivor's memory grows with failovers (measured, not changed)](measurements/memory-grows-per-failover.md)

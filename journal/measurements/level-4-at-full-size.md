@@ -5,7 +5,7 @@ The first full-size runs are of f41af9e.
 
 All runs are `dyad lab benchmark --format-level 4 --scale 1` on an idle 32-core VM with prefaulted memory, unless a row says otherwise. **Each figure is one cycle,** where
 the targets ask for ten, and all but the first run of `large` had a warm-up of 3 to 20 s instead of 60. No run that ended had a host error, a lost write or a stale read.
-[docs/performance.md](../../docs/performance.md#format-level-4) has the last figures.
+[Later runs in memory](level-4-in-memory.md) have more cycles, and [docs/performance.md](../../docs/performance.md#format-level-4) has the last figures.
 
 ## Where the time goes
 
