@@ -23,7 +23,7 @@ struct Demand {
   bool has_volume_writes_in_flight = true;
   bool is_volume_journaling = false;  // Its commits wait for the drives.
   bool is_volume_stalled = false;     // It cannot destage, and this request would not repair it.
-  // Of its partition, and for a large write of its journal. Only bulk writes are paced by it.
+  // Of its journal and its partition. Only large writes are paced by it.
   double drive_headroom = ample_headroom;
   VolumeLimiter* limiter = nullptr;  // Null without limits.
 

@@ -158,10 +158,6 @@ Decision ResourceScheduler::check_request(const Demand& demand) {
       return {WaitReason::volume_limit, delay};
     }
   }
-  if (compute_required_wait(excess_write, demand.drive_headroom) > Duration() &&
-      contains_class(small_write_classes, demand.request_class)) {
-    contention_end_time_ = now_ + small_request_retention;
-  }
   const Decision decision = check_resources(demand);
   has_waited_ |= decision.reason == WaitReason::cache_space ||
                  decision.reason == WaitReason::journal_space ||
@@ -217,12 +213,14 @@ Decision ResourceScheduler::check_precedence(const Demand& demand) {
   if (const Decision decision = cache_.check_zone(demand); decision.must_wait()) {
     return check_share(demand, decision, get_share(demand) * get_spare_rate());
   }
+  if (demand.request_class != large_write) {
+    return {};
+  }
   if (demand.get_counted_wait() <
-      std::min(compute_required_wait(demand.request_class, demand.drive_headroom),
-               max_deferred_priority)) {
+      std::min(compute_required_wait(large_write, demand.drive_headroom), max_deferred_priority)) {
     return {WaitReason::journal_space, max_decision_delay};
   }
-  if (demand.request_class == large_write && demand.is_volume_journaling && background_.has_late_job() &&
+  if (demand.is_volume_journaling && background_.has_late_job() &&
       demand.priority < max_yielding_priority) {
     return check_share(demand, {WaitReason::background_work}, destage_bytes_per_second_ / 2);
   }

@@ -130,7 +130,9 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
       .has_volume_writes_in_flight = owner.has_writes_in_flight(),
       .is_volume_journaling = owner.is_journaling(),
       .is_volume_stalled = owner.is_stalled_for(request),
-      .drive_headroom = owner.get_drive_headroom(selection.request_class),
+      .drive_headroom = selection.request_class == RequestClass::large_write
+                            ? owner.get_drive_headroom()
+                            : ample_headroom,
       .limiter = volume.get_limiter()};
   const Decision decision = shard_.resources.check_request(demand);
   if (decision.reason == WaitReason::drives && demand.request_class == RequestClass::large_write) {

@@ -388,12 +388,10 @@ bool VolumeOwner::is_stalled_for(const IoRequest& request) const {
          !overlaps_stall_cause(health, request.offset_bytes, request.length_bytes);
 }
 
-double VolumeOwner::get_drive_headroom(RequestClass request_class) const {
-  if (request_class == RequestClass::large_write &&
-      journal_->get_pressure() >= JournalPressure::over_three_quarters_full) {
-    return 0;
-  }
-  return contains_class(write_classes, request_class) ? store_->get_headroom() : ample_headroom;
+double VolumeOwner::get_drive_headroom() const {
+  return journal_->get_pressure() >= JournalPressure::over_three_quarters_full
+             ? 0
+             : store_->get_headroom();
 }
 
 bool VolumeOwner::reserve_cache_space(size_t record_count) {

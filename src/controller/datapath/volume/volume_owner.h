@@ -44,7 +44,7 @@ class VolumeOwner {
   bool has_writes_in_flight() const {
     return log_.get_commit_lsn() < log_.get_last_lsn() || !write_through_.get_requests().empty();
   }
-  double get_drive_headroom(RequestClass request_class) const;  // See Demand.
+  double get_drive_headroom() const;  // See Demand.
   // Returns whether the volume cannot destage, and `request` would not change that.
   bool is_stalled_for(const IoRequest& request) const;
   void start_read(IoRequest& request);
