@@ -64,7 +64,7 @@ The pool keeps [three caches free](../../docs/store-formats.md#collection-and-sp
 | Four crashes with one shard | Dirty at each, GiB | Longest wait while the cache fills, ms | In the crash, ms |
 |---|---|---|---|
 | Before | 0.7, 0.5, 0.3, 0.1 | 37, 696, 789, 820 | 65, 248, 152, 114 |
-| Floods of small writes paced by the partition's headroom, not kept | 0.7, 0.5, 0.3, 0.2 | 37, 197, 1,444, 411 | 68, 397, 571, 324 |
+| Floods of small writes paced by the partition's headroom (d4087afb, removed in 0f27d2f0) | 0.7, 0.5, 0.3, 0.2 | 37, 197, 1,444, 411 | 68, 397, 571, 324 |
 | The collector's new pause, on a less busy VM | 0.7, 0.6, 0.5, 0.4 | 31, 126, 235, 287 | 36, 339, 86, 48 |
 | Before, with 15 s of the load alone between cycles | 0.7 in each | 40, 57, 100, 33 | 78, 46, 34, 61 |
 | The new pause, with those 15 s | 0.7 in each | 54, 36, 71, 37 | 101, 51, 125, 61 |
