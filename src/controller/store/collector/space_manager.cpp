@@ -88,10 +88,11 @@ void SpaceManager::update_plan() {
   if (context_.assignment.may_grow || plan_.headroom_page_count >= plan_.min_headroom_page_count) {
     full_mark_.reset();
   }
-  has_held_for(is_exhausted_ && !context_.assignment.may_grow && inputs.usage.releasing_bytes == 0,
-               region_transfer_timeout, plan_time_, full_start_time_);
+  has_region_wait_expired_ = has_held_for(
+      is_exhausted_ && !context_.assignment.may_grow && inputs.usage.releasing_bytes == 0,
+      region_transfer_timeout, plan_time_, full_start_time_);
   if (!context_.assignment.is_degraded) {
-    was_full_ = full_start_time_ && plan_time_ - *full_start_time_ >= region_transfer_timeout &&
+    was_full_ = has_region_wait_expired_ &&
                 plan_.headroom_page_count < static_cast<int64_t>(plan_.segment_page_count);
   }
   context_.condition.notify();
@@ -142,7 +143,7 @@ WriteSpace SpaceManager::admit_with_new_plan(uint64_t record_count) {
   if (!is_open_ || !parts_.destager.is_idle() || table_.get_usage().segment_bytes == 0) {
     return WriteSpace::pending;  // Destage may have a discard or a deletion.
   }
-  if (full_start_time_ && plan_time_ - *full_start_time_ >= region_transfer_timeout) {
+  if (has_region_wait_expired_) {
     full_mark_ = get_relief_mark();
   }
   return full_mark_ && full_mark_ == get_relief_mark() ? WriteSpace::full : WriteSpace::pending;

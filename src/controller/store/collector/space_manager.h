@@ -3,8 +3,8 @@
 // Invariants:
 // - The free segments hold every admitted record, beside the reserves of the collector and the map.
 // - No round moves more than its reserve, and if merges have taken that, a second task frees the
-//   segments that they have emptied, and the map lends what it can. So collection never waits for
-//   itself.
+//   segments that they have emptied, and the map lends what it can. In rare cases collection
+//   still waits for itself (KI-92).
 // - It reports a full partition only after destage, merges and collection have found nothing to
 //   free, and the pool has had time to transfer a region. That lasts until space is freed or added.
 #pragma once
@@ -116,6 +116,7 @@ class SpaceManager {
   uint64_t admissible_count_ = 0;
   bool is_collection_due_ = false;
   std::optional<TimePoint> full_start_time_;
+  bool has_region_wait_expired_ = false;
   std::optional<uint64_t> full_mark_;  // The relief mark at which the partition became full.
   bool was_full_ = false;              // When it last had its full protection.
 
