@@ -5,6 +5,7 @@
 #include "controller/control_plane/lost_ranges.h"
 #include "controller/datapath/assignment/assignment.h"
 #include "controller/datapath/assignment/shard_options.h"
+#include "controller/datapath/assignment/version_requests.h"
 #include "controller/datapath/cache/frame_pool.h"
 #include "controller/datapath/destage/destage_scheduler.h"
 #include "controller/datapath/forwarding/outcome_messages.h"
@@ -41,6 +42,20 @@ class ShardSet : public VolumeService {
   // The report shows the effect of every earlier call. Its volumes are in no particular order.
   void collect_report(Callback<void(ShardReport)> on_collected);
   void find_lost_ranges(LostRangeQuery query);
+
+  // These five are defined in shard_set_versions.cpp, and version_requests.h has their protocol.
+  // Makes each volume hold its writes and append a barrier. It succeeds once all are committed.
+  // Either of the next two calls must follow, also after a failure.
+  void append_barriers(BarrierRequest request, Callback<void(Status)> on_done);
+  // Ends the holds. It succeeds only if each has a committed barrier, and was never interrupted.
+  // The result has the order of `request.volume_ids`.
+  void release_barriers(BarrierRequest request,
+                        Callback<void(StatusOr<std::vector<FrozenVersion>>)> on_done);
+  // Ends the holds without confirming them, which deletes their versions.
+  void abandon_barriers(BarrierRequest request);
+  void wait_for_version(VersionWait wait);
+  void read_version(VersionRead read);
+
   // Reads the state of the probes without waiting for any shard, and starts the next ones.
   DataPathSample sample_health(SessionId session_id);
 

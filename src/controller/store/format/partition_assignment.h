@@ -13,7 +13,7 @@
 #include "common/format/extent.h"
 #include "common/format/reservation_ids.h"
 #include "common/format/store_geometry.h"
-#include "controller/store/format/map_entry.h"
+#include "controller/store/format/version_assignment.h"
 
 namespace dyad {
 
@@ -86,6 +86,7 @@ struct PartitionAssignment {
   uint32_t pool_shortage_region_count = 0;
   // Ascending. Every other family has been deleted, possibly while the partition had no holder.
   std::vector<FamilyId> family_ids;
+  VersionAssignment versions;
 
   bool operator==(const PartitionAssignment&) const = default;
 };
