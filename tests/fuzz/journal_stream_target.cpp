@@ -64,7 +64,7 @@ bool parse_stream_group(Input& input, const StreamSegment& segment,
     const MutableBytes fragment = image.get_fragment(index);
     input.mutate_bytes(fragment.first(sizeof(stream::FragmentHeader)));
     const uint64_t checksum =
-        compute_crc64(fragment.subspan(sizeof(stream::FragmentHeader::checksum)));
+        compute_store_checksum(fragment.subspan(sizeof(stream::FragmentHeader::checksum)));
     std::ranges::copy(view_struct(checksum), fragment.begin());
     const auto header =
         parse_fragment(fragment, segment.identity, segment.limits, location.column_indexes[index],

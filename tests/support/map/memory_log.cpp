@@ -143,7 +143,7 @@ Task<> MemoryLog::write_batch(PageBatch& batch) {
   for (size_t index = 0; index < batch.size(); ++index) {
     Bytes bytes = batch.get_pages(index, 1);
     const BlockPointer pointer =
-        append_page(StreamKind::map, batch.get_key(index), compute_page_checksum(bytes));
+        append_page(StreamKind::map, batch.get_key(index), compute_store_checksum(bytes));
     find_page(pointer.address)->contents =
         std::make_shared<std::optional<MapPage>>(take_struct<MapPage>(bytes));
     batch.set_pointer(index, pointer);

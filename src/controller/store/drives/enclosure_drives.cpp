@@ -1,8 +1,8 @@
 #include "controller/store/drives/enclosure_drives.h"
 
 #include "common/base/check.h"
-#include "common/base/crc64.h"
 #include "common/base/work_meter.h"
+#include "controller/store/format/store_checksum.h"
 
 namespace dyad {
 namespace {
@@ -28,7 +28,7 @@ StoreDrives::CommandId EnclosureDrives::submit(const StoreCommand& command,
   const CommandId id = entries_.allocate();
   entries_[id] = {.command = command, .handler = &handler, .tag = tag};
   if (command.cause == DriveCause::repair && command.source.size() == page_bytes) {
-    entries_[id].repair_checksum = compute_crc64(command.source);
+    entries_[id].repair_checksum = compute_store_checksum(command.source);
   }
   if (!send_command(id)) {
     get_connection(entries_[id]).unsent_ids.push_back(id);
@@ -163,7 +163,8 @@ void EnclosureDrives::RepairChecks::start_check(const DriveRange& range, uint64_
 void EnclosureDrives::RepairChecks::on_command_result(uint32_t drive_index, CommandResult result) {
   const std::unique_ptr<Check> check = std::move(checks[drive_index]);
   if (result == CommandResult::ok) {
-    drives.shard_.health_.record_repair(drive_index, compute_crc64(check->page) == check->checksum);
+    drives.shard_.health_.record_repair(drive_index,
+                                        compute_store_checksum(check->page) == check->checksum);
     drives.shard_.schedule_tick();
   }
 }

@@ -5,8 +5,8 @@
 
 #include <compare>
 
-#include "common/base/crc64.h"
 #include "common/base/limits.h"
+#include "controller/store/format/store_checksum.h"
 
 namespace dyad {
 
@@ -43,7 +43,5 @@ struct BlockPointer {
   bool operator==(const BlockPointer&) const = default;
 };
 static_assert(sizeof(BlockPointer) == 16 && WireStruct<BlockPointer>);
-
-inline uint64_t compute_page_checksum(Bytes page) { return compute_crc64(page); }
 
 }  // namespace dyad

@@ -10,7 +10,7 @@ namespace {
 
 uint64_t compute_fragment_checksum(Bytes fragment) {
   charge_work(page_copy_cost * divide_round_up(fragment.size(), page_bytes));
-  return compute_crc64(fragment.subspan(sizeof(FragmentHeader::checksum)));
+  return compute_store_checksum(fragment.subspan(sizeof(FragmentHeader::checksum)));
 }
 
 }  // namespace

@@ -98,7 +98,9 @@ Task<ReadResult> GroupReader::read_record(SegmentHandle segment, IndexedRecord r
                                           MutableBytes destination, DriveCause cause) {
   const GroupLocation location = segment->locations[record.location_index];
   const uint32_t offset_bytes = record.stored.payload_offset;
-  const auto has_checksum = [&] { return compute_crc64(destination) == record.stored.checksum; };
+  const auto has_checksum = [&] {
+    return compute_store_checksum(destination) == record.stored.checksum;
+  };
   if (const auto identity = segments_.find_identity(*segment)) {
     const bool is_read =
         co_await read_directly(identity->layout, location, offset_bytes, destination, cause);

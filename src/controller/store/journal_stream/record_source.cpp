@@ -24,7 +24,7 @@ uint64_t encrypt_record(RecordSource& source, CachedRecord& record, GroupImage& 
     image.write_payload(payload_offset, ciphertext);
   }
   charge_work(page_copy_cost);
-  return compute_crc64(ciphertext);
+  return compute_store_checksum(ciphertext);
 }
 
 }  // namespace

@@ -62,7 +62,7 @@ Task<> SegmentRestorer::load_checksums() {
   const bool is_complete =
       co_await segments_.get_reader().list_all_pages(segment_.contents, cause_, entries);
   checksums_.assign(size_t{row_count} * segment_.layout.data_width,
-                    is_complete ? std::optional(compute_page_checksum(zero_page)) : std::nullopt);
+                    is_complete ? std::optional(compute_store_checksum(zero_page)) : std::nullopt);
   is_stripe_row_.assign(row_count, !is_complete);
   for (const SummaryEntry& entry : entries) {
     const uint32_t row = entry.address.get_offset_bytes() / page_bytes;
@@ -150,7 +150,7 @@ Task<> SegmentRestorer::recover_whole_columns(Rows& rows) {
     for (uint32_t row = 0; row < rows.row_count && is_right; ++row) {
       is_right = is_stripe_row_[rows.first_row + row] &&
                  find_checksum(column, rows.first_row + row) ==
-                     compute_page_checksum(fragment.subspan(size_t{row} * page_bytes, page_bytes));
+                     compute_store_checksum(fragment.subspan(size_t{row} * page_bytes, page_bytes));
     }
     charge_work(page_copy_cost * rows.row_count);
     rows.intact_columns[column] = is_right && !is_absent;

@@ -34,7 +34,7 @@ uint64_t RootHeader::get_payload_bytes() const {
 }
 
 uint64_t RootHeader::compute_header_checksum() const {
-  return compute_crc64(view_struct(*this).first(offsetof(RootHeader, header_checksum)));
+  return compute_store_checksum(view_struct(*this).first(offsetof(RootHeader, header_checksum)));
 }
 
 RootImage::RootImage(const PartitionAssignment& assignment, uint64_t sequence,
@@ -51,7 +51,7 @@ RootImage::RootImage(const PartitionAssignment& assignment, uint64_t sequence,
   for (const std::string& section : sections) {
     buffer_ += section;
   }
-  header_.payload_checksum = compute_crc64(view_bytes(buffer_).subspan(sector_bytes));
+  header_.payload_checksum = compute_store_checksum(view_bytes(buffer_).subspan(sector_bytes));
   header_.header_checksum = header_.compute_header_checksum();
   buffer_.resize(stored_bytes + sector_bytes);
   std::memcpy(buffer_.data(), &header_, sizeof(header_));
@@ -91,7 +91,7 @@ std::optional<RootSections> decode_root_sections(Bytes slot, uint32_t slot_index
   CHECK_EQ(slot.size(), get_stored_bytes(header));
   Bytes payload = slot.subspan(slot_index == 0 ? 0 : sector_bytes, header.get_payload_bytes());
   charge_work(page_copy_cost * (slot.size() / page_bytes));
-  if (compute_crc64(payload) != header.payload_checksum) {
+  if (compute_store_checksum(payload) != header.payload_checksum) {
     return std::nullopt;
   }
   RootSections sections;

@@ -68,7 +68,7 @@ struct PageRead {
 };
 
 inline bool has_expected_checksum(const PageRead& read) {
-  return compute_page_checksum(read.destination) == read.pointer.checksum;
+  return compute_store_checksum(read.destination) == read.pointer.checksum;
 }
 
 class PageReader {

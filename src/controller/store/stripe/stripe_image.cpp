@@ -15,7 +15,7 @@ StripeImage::StripeImage(const SegmentLayout& layout, StripeShape shape, PageBat
   std::vector<SummaryKey> keys(pages.page_count);
   for (uint32_t index = 0; index < pages.page_count; ++index) {
     const Bytes page = batch.get_pages(pages.first_index + index, 1);
-    keys[index] = {batch.get_key(pages.first_index + index), compute_page_checksum(page)};
+    keys[index] = {batch.get_key(pages.first_index + index), compute_store_checksum(page)};
     batch.set_pointer(pages.first_index + index,
                       {shape.get_address(segment, index), keys[index].checksum});
   }

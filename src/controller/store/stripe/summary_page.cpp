@@ -38,7 +38,7 @@ MutableBytes write_summary_pages(BlockAddress segment, StripeShape shape,
     const MutableBytes page = output.first(page_bytes);
     encode_summary_page(header, keys.subspan(first_index, header.key_count), page);
     std::shift_right(summaries.begin(), summaries.end(), 1);
-    summaries[0] = {shape.get_address(segment, page_index), compute_page_checksum(page)};
+    summaries[0] = {shape.get_address(segment, page_index), compute_store_checksum(page)};
     first_index += header.key_count;
     output = output.subspan(page_bytes);
   }
