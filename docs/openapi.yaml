@@ -498,6 +498,7 @@ paths:
                 volumes: *strings
                 all_volumes: {type: boolean}
                 lun: {type: integer, minimum: 0, maximum: 255, description: For a single volume.}
+                read_only: {type: boolean, description: The host's writes fail. It also sets the access of an existing mapping. Format level 4.}
             example: {volumes: [ledger]}
       responses: *host_responses
   /v1/hosts/{host}/relogin-delay:
@@ -1021,6 +1022,8 @@ components:
           additionalProperties: {type: integer}
           x-optional: true
           description: By volume name. Not in the status.
+        read_only_volumes: {type: array, items: {type: string}, x-optional: true, description: The read-only mappings. Not in the status.}
+        all_read_only: {type: boolean, x-optional: true, description: Later volumes are mapped read-only too. Not in the status.}
         skips_relogin_delay: {type: boolean, x-optional: true, description: Not in the status.}
     Upgrade:
       type: object

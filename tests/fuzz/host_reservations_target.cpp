@@ -22,7 +22,10 @@ void apply_random_command(Input& input, HostReservations& state) {
   }
   CHECK(decode_host_reservations(view_bytes(encode_host_reservations(state))).value() == state);
   CHECK(!find_reservation_event(before, state, initiator));
-  CHECK(state.allows_write({.host_id = 4}) == (state.type == ReservationType::none) ||
+  const bool is_unit_available = !state.unit_reservation || state.unit_reservation->host_id == 4;
+  CHECK(!state.unit_reservation || state.registrations.empty());
+  CHECK(state.allows_write({.host_id = 4}) ==
+            (state.type == ReservationType::none && is_unit_available) ||
         state.find_registration({.host_id = 4}) != nullptr);
 }
 

@@ -25,13 +25,23 @@ std::string format_path_count(const Json& host, const char* slot_name) {
   return std::to_string(std::count_if(paths.begin(), paths.end(), is_on_slot));
 }
 
+std::string format_mappings(const Json& host) {
+  if (host.value("all_read_only", false)) {
+    return "(all, read-only)";
+  }
+  const std::string text =
+      host.at("all_volumes") == true ? "(all)" : format_member(host, "volumes");
+  return host.value("read_only_volumes", Json::array()).empty()
+             ? text
+             : fmt::format("{} (read-only: {})", text, format_member(host, "read_only_volumes"));
+}
+
 std::string format_hosts(const Json& hosts) {
   TextTable table{{"NAME", "NQN", "IQN", "PATHS_A", "PATHS_B", "VOLUMES"}};
   for (const Json& host : hosts) {
     table.push_back({format_member(host, "name"), format_member(host, "nqn"),
                      format_member(host, "iqn"), format_path_count(host, "a"),
-                     format_path_count(host, "b"),
-                     host.at("all_volumes") == true ? "(all)" : format_member(host, "volumes")});
+                     format_path_count(host, "b"), format_mappings(host)});
   }
   return format_table(table);
 }
@@ -182,9 +192,14 @@ void add_map_command(const Command& parent) {
   const std::string& name = command.add_argument("HOST", "The host");
   const auto get_fields = add_volume_selection(command);
   const std::string& lun_text = command.add_option("--lun", "The LUN of a single volume, 0 to 255");
-  const bool& force = command.add_flag("--force", "Even if the host had another volume at the LUN");
+  const bool& is_read_only = command.add_flag("--read-only", "The host's writes fail");
+  const bool& force = command.add_flag(
+      "--force", "Even if the host had another volume at the LUN, or loses write access");
   set_array_action(command, [&, get_fields](ArraySession& session) -> Status {
     Json body = get_fields();
+    if (is_read_only) {  // Firmware 1.3.0 refuses the field.
+      body["read_only"] = true;
+    }
     if (uint32_t lun = 0; absl::SimpleAtoi(lun_text, &lun)) {
       body["lun"] = lun;
     } else if (!lun_text.empty()) {

@@ -185,6 +185,9 @@ class ConfigValidator {
       }
       previous_id = volume_id;
     }
+    if (!std::ranges::is_sorted(host.read_only_volume_ids())) {
+      return make_input_error("read_only_volume_ids is not in ascending order");
+    }
     return validate_luns(config_, host);
   }
 

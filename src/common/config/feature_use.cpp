@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/config/host_edits.h"
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
 #include "common/reservations/state.h"
@@ -33,6 +34,14 @@ Users list_controllers_with_port_gaps(const wire::ArrayConfig& config) {
   return users;
 }
 
+bool has_read_only_mapping(const wire::ArrayConfig& config, const wire::HostConfig& host) {
+  return host.maps_all_read_only() ||
+         (!host.read_only_volume_ids().empty() &&
+          std::ranges::any_of(config.volumes(), [&](const wire::VolumeConfig& volume) {
+            return is_mapping_read_only(host, volume.id());
+          }));
+}
+
 // Returns names such as "volume 'vol1'".
 Users list_users(const wire::ArrayConfig& config, Feature feature) {
   switch (feature) {
@@ -61,6 +70,14 @@ Users list_users(const wire::ArrayConfig& config, Feature feature) {
       return list_controllers_with_port_gaps(config);
     case Feature::store:
       return config.has_store() ? Users{"the array"} : Users();
+    case Feature::read_only_mappings:
+      return select_users("host", config.hosts(), [&](const wire::HostConfig& host) {
+        return has_read_only_mapping(config, host);
+      });
+    case Feature::unit_reservations:
+      return select_users("volume", config.volumes(), [](const wire::VolumeConfig& volume) {
+        return get_host_reservations(volume).unit_reservation.has_value();
+      });
     case Feature::pattern_records:  // The configuration shows no use of these.
     case Feature::compare_and_write:
     case Feature::page_checksums:

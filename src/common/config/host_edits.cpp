@@ -35,9 +35,41 @@ StatusOr<std::set<VolumeId>> find_volume_ids(const wire::ArrayConfig& config,
   return volume_ids;
 }
 
+// Keeps the access of the volumes that are not in `volume_ids`.
+void set_listed_access(const std::set<VolumeId>& volume_ids, bool is_read_only,
+                       wire::HostConfig& host) {
+  std::set<VolumeId> read_only_ids(host.read_only_volume_ids().begin(),
+                                   host.read_only_volume_ids().end());
+  for (const VolumeId volume_id : volume_ids) {
+    if (is_read_only) {
+      read_only_ids.insert(volume_id);
+    } else {
+      read_only_ids.erase(volume_id);
+    }
+  }
+  host.mutable_read_only_volume_ids()->Assign(read_only_ids.begin(), read_only_ids.end());
+}
+
+Status set_access(const VolumeSelection& volumes, const std::set<VolumeId>& volume_ids,
+                  wire::HostConfig& host) {
+  if (volumes.all) {
+    host.set_maps_all_read_only(volumes.is_read_only);
+    host.clear_read_only_volume_ids();
+  } else if (!host.maps_all_read_only()) {
+    set_listed_access(volume_ids, volumes.is_read_only, host);
+  } else if (!volumes.is_read_only) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "host '{0}' maps all volumes read-only; run 'dyad host unmap {0} VOLUME' "
+                      "first, which keeps its other present volumes",
+                      host.name());
+  }
+  return {};
+}
+
 Status add_mappings(const wire::ArrayConfig& config, const VolumeSelection& volumes,
                     wire::HostConfig& host) {
   ASSIGN_OR_RETURN(std::set<VolumeId> volume_ids, find_volume_ids(config, volumes.names));
+  RETURN_IF_ERROR(set_access(volumes, volume_ids, host));
   const std::map<VolumeId, uint32_t> previous_luns = list_luns(config, host);
   if (volumes.all || host.maps_all_volumes()) {
     host.set_maps_all_volumes(true);
@@ -154,6 +186,17 @@ bool is_volume_mapped(const wire::HostConfig& host, VolumeId volume_id) {
          std::binary_search(host.volume_ids().begin(), host.volume_ids().end(), volume_id);
 }
 
+bool is_mapping_read_only(const wire::HostConfig& host, VolumeId volume_id) {
+  return host.maps_all_read_only() ||
+         std::ranges::binary_search(host.read_only_volume_ids(), volume_id);
+}
+
+bool loses_write_access(const wire::HostConfig& before, const wire::HostConfig& after,
+                        VolumeId volume_id) {
+  return is_volume_mapped(before, volume_id) && !is_mapping_read_only(before, volume_id) &&
+         (!is_volume_mapped(after, volume_id) || is_mapping_read_only(after, volume_id));
+}
+
 Status add_host(wire::ArrayConfig& config, const HostSpec& spec) {
   RETURN_IF_ERROR(validate_host_names(spec));
   RETURN_IF_ERROR(check_new_host(config, spec));
@@ -257,22 +300,28 @@ Status unmap_volumes(wire::ArrayConfig& config, std::string_view host_name,
   ASSIGN_OR_RETURN(const std::set<VolumeId> removed_ids, find_volume_ids(config, volumes.names));
   wire::HostConfig& host = *config.mutable_hosts(index);
   std::set<VolumeId> kept_ids;
+  std::set<VolumeId> read_only_ids;
   std::vector<const wire::VolumeConfig*> removed_volumes;
   for (const wire::VolumeConfig& volume : config.volumes()) {
     if (volumes.all || removed_ids.contains(volume.id())) {
       removed_volumes.push_back(&volume);
     } else if (is_volume_mapped(host, volume.id())) {
       kept_ids.insert(volume.id());
+      if (is_mapping_read_only(host, volume.id())) {
+        read_only_ids.insert(volume.id());
+      }
     }
   }
   release_luns(config, host, removed_volumes);
   host.mutable_volume_ids()->Assign(kept_ids.begin(), kept_ids.end());
+  host.mutable_read_only_volume_ids()->Assign(read_only_ids.begin(), read_only_ids.end());
   host.set_maps_all_volumes(false);
+  host.set_maps_all_read_only(false);
   return {};
 }
 
 Status map_volume_at_lun(wire::ArrayConfig& config, std::string_view host_name,
-                         const std::string& volume_name, uint64_t lun) {
+                         const std::string& volume_name, uint64_t lun, bool is_read_only) {
   ASSIGN_OR_RETURN(const int index, find_host_index(config, host_name));
   ASSIGN_OR_RETURN(const wire::VolumeConfig* volume, find_volume(config, volume_name));
   wire::HostConfig& host = *config.mutable_hosts(index);
@@ -289,7 +338,8 @@ Status map_volume_at_lun(wire::ArrayConfig& config, std::string_view host_name,
                         other.name(), get_host_visible_lun(mapping->second));
     }
   }
-  RETURN_IF_ERROR(add_mappings(config, {.names = {volume_name}}, host));
+  RETURN_IF_ERROR(
+      add_mappings(config, {.names = {volume_name}, .is_read_only = is_read_only}, host));
   luns[volume->id()] = static_cast<uint32_t>(lun);
   assign_luns(config, luns, host);
   return {};

@@ -9,6 +9,7 @@ namespace dyad {
 struct VolumeSelection {
   std::vector<std::string> names;
   bool all = false;
+  bool is_read_only = false;  // The access that a mapping gives.
 };
 
 struct HostSpec {
@@ -31,6 +32,11 @@ struct ChapSpec {
 StatusOr<const wire::HostConfig*> find_host(const wire::ArrayConfig& config, std::string_view name);
 
 bool is_volume_mapped(const wire::HostConfig& host, VolumeId volume_id);
+// For a mapped volume. VolumeConfig::read_only protects it too, whatever the mapping.
+bool is_mapping_read_only(const wire::HostConfig& host, VolumeId volume_id);
+// Returns whether `host` could change the volume in `before`, and cannot in `after`.
+bool loses_write_access(const wire::HostConfig& before, const wire::HostConfig& after,
+                        VolumeId volume_id);
 
 // Appends the host to config.hosts().
 Status add_host(wire::ArrayConfig& config, const HostSpec& spec);
@@ -50,12 +56,13 @@ Status set_host_dhchap(wire::ArrayConfig& config, std::string_view name,
                        const std::string& host_secret, const std::string& controller_secret);
 
 // Both are idempotent. A host that maps all volumes and unmaps some keeps the other present ones.
+// Mapping a volume again changes its access to that of `volumes`.
 Status map_volumes(wire::ArrayConfig& config, std::string_view host_name,
                    const VolumeSelection& volumes);
 Status unmap_volumes(wire::ArrayConfig& config, std::string_view host_name,
                      const VolumeSelection& volumes);
 // Maps one volume at a chosen LUN, which is below portable_lun_count.
 Status map_volume_at_lun(wire::ArrayConfig& config, std::string_view host_name,
-                         const std::string& volume_name, uint64_t lun);
+                         const std::string& volume_name, uint64_t lun, bool is_read_only = false);
 
 }  // namespace dyad

@@ -25,6 +25,8 @@ enum class Feature : uint8_t {
   mapping_luns,
   stable_port_indexes,
   store,
+  read_only_mappings,
+  unit_reservations,
 };
 
 struct FeatureDefinition {
@@ -51,6 +53,8 @@ constexpr auto feature_definitions = std::to_array<FeatureDefinition>({
     {Feature::mapping_luns, 3, "a LUN for each mapping"},
     {Feature::stable_port_indexes, 3, "gaps in the numbers of iSCSI ports"},
     {Feature::store, 4, "the log-structured store"},
+    {Feature::read_only_mappings, 4, "read-only mappings"},
+    {Feature::unit_reservations, 4, "SCSI RESERVE"},
 });
 
 constexpr uint32_t get_feature_level(Feature feature) {

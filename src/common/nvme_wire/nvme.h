@@ -94,6 +94,7 @@ enum class CommandStatus : uint16_t {
   invalid_sgl_offset = 0x016,
   host_identifier_inconsistent_format = 0x018,
   transient_transport_error = 0x022,
+  namespace_write_protected = 0x020,
   lba_out_of_range = 0x080,
   capacity_exceeded = 0x081,
   namespace_not_ready = 0x082,

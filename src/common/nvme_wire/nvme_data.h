@@ -110,7 +110,13 @@ struct IdentifyNamespace {
   uint8_t rescap = 0;
   uint8_t fpi = 0;
   uint8_t dlfeat = 0;
-  Reserved<30> unused34{};
+  uint16_t nawun = 0;
+  uint16_t nawupf = 0;
+  uint16_t nacwu = 0;
+  uint16_t nabsn = 0;
+  uint16_t nabo = 0;
+  uint16_t nabspf = 0;
+  Reserved<18> unused46{};
   uint16_t npwg = 0;
   uint16_t npwa = 0;
   uint16_t npdg = 0;
@@ -118,7 +124,9 @@ struct IdentifyNamespace {
   uint16_t nows = 0;
   Reserved<18> unused74{};
   uint32_t anagrpid = 0;
-  Reserved<8> unused96{};
+  Reserved<3> unused96{};
+  uint8_t nsattr = 0;
+  Reserved<4> unused100{};
   std::array<uint8_t, 16> nguid{};
   std::array<uint8_t, 8> eui64{};
   std::array<LbaFormat, 16> lbaf{};

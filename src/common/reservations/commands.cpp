@@ -22,6 +22,17 @@ size_t remove_registrations(HostReservations& state, Predicate is_removed) {
   return removed_count;
 }
 
+bool is_persistent_action(Action action) {
+  return action <= Action::preempt || action == Action::replace_key;
+}
+
+Action get_stored_action(Action action) {
+  if (!is_unit_action(action)) {
+    return action;
+  }
+  return action == Action::reserve_unit ? Action::reserve : Action::release;
+}
+
 // One command of one initiator.
 class CommandExecutor {
  public:
@@ -35,6 +46,9 @@ class CommandExecutor {
   }
 
   Outcome execute_command() {
+    if (state_.unit_reservation && is_persistent_action(command_.action)) {
+      return Outcome::conflict;
+    }
     switch (command_.action) {
       case Action::register_key:
         return set_key_if(command_.key == current_key_);
@@ -56,17 +70,37 @@ class CommandExecutor {
         return has_valid_key() ? preempt_key() : Outcome::conflict;
       case Action::reset:
         ++state_.reset_count;
+        state_.unit_reservation.reset();
         return Outcome::ok;
       case Action::check_read:
         return state_.allows_read(initiator_) ? Outcome::ok : Outcome::conflict;
       case Action::check_write:
         return state_.allows_write(initiator_) ? Outcome::ok : Outcome::conflict;
+      case Action::reserve_unit:
+      case Action::release_unit:
+        return change_unit_reservation();
     }
     return Outcome::invalid_parameter;
   }
 
  private:
   bool has_valid_key() const { return current_key_ != 0 && command_.key == current_key_; }
+
+  // Another host's RELEASE succeeds, and has no effect.
+  Outcome change_unit_reservation() {
+    if (!state_.registrations.empty()) {
+      return Outcome::conflict;
+    }
+    const bool is_reserve = command_.action == Action::reserve_unit;
+    if (!state_.allows_write(initiator_)) {
+      return is_reserve ? Outcome::conflict : Outcome::ok;
+    }
+    state_.unit_reservation.reset();
+    if (is_reserve) {
+      state_.unit_reservation = {initiator_.host_id, command_.key, command_.argument_key};
+    }
+    return Outcome::ok;
+  }
 
   Outcome set_key_if(bool is_allowed) {
     if (!is_allowed) {
@@ -173,13 +207,14 @@ ReservationOutcome apply_reservation_command(HostReservations& state, const Init
   const HostReservations before = state;
   const Outcome outcome = CommandExecutor(state, initiator, command).execute_command();
   if (state != before) {
-    state.last_action = command.action;
+    state.last_action = get_stored_action(command.action);
     state.last_initiator = initiator;
   }
   return outcome;
 }
 
 void clear_host_reservations(HostReservations& state) {
+  state.unit_reservation.reset();
   if (!state.registrations.empty()) {
     state = {.generation = state.generation + 1,
              .reset_count = state.reset_count,
@@ -188,6 +223,10 @@ void clear_host_reservations(HostReservations& state) {
 }
 
 void remove_host_registrations(HostReservations& state, HostId host_id, HostProtocol protocol) {
+  if (protocol == HostProtocol::iscsi && state.unit_reservation &&
+      state.unit_reservation->host_id == host_id) {
+    state.unit_reservation.reset();
+  }
   const auto is_removed = [&](const Registration& registration) {
     return registration.initiator.host_id == host_id && registration.protocol == protocol;
   };

@@ -6,6 +6,8 @@ namespace dyad {
 namespace {
 
 constexpr uint8_t stored_version = 1;
+// It has one StoredUnitReservation, and no registration. Release 1.3.0 cannot read it.
+constexpr uint8_t unit_stored_version = 2;
 
 // `registration_count` entries of StoredRegistration follow it.
 struct StoredHeader {
@@ -32,6 +34,23 @@ struct StoredRegistration {
 };
 static_assert(sizeof(StoredHeader) + max_registration_count * sizeof(StoredRegistration) <=
               max_encoded_reservations_bytes);
+
+struct StoredUnitReservation {
+  BootId boot_id;
+  AssociationId association_id;
+  HostId host_id;
+  uint32_t unused;
+};
+
+Status add_unit_reservation(HostReservations& state, Bytes encoded) {
+  const auto stored = take_struct<StoredUnitReservation>(encoded);
+  if (!stored || !state.registrations.empty()) {
+    return make_input_error("a unit reservation is truncated, or has registration_count={}",
+                            state.registrations.size());
+  }
+  state.unit_reservation = {stored->host_id, stored->boot_id, stored->association_id};
+  return {};
+}
 
 Status add_registration(HostReservations& state, const StoredRegistration& stored) {
   const InitiatorId initiator{.host_id = stored.host_id, .port_id = stored.port_id};
@@ -76,12 +95,12 @@ bool HostReservations::allows_read(const InitiatorId& initiator) const {
   const bool excludes_readers = type == ReservationType::exclusive_access ||
                                 type == ReservationType::exclusive_access_registrants_only ||
                                 type == ReservationType::exclusive_access_all_registrants;
-  return !excludes_readers || allows_write(initiator);
+  return (!excludes_readers && !unit_reservation) || allows_write(initiator);
 }
 
 bool HostReservations::allows_write(const InitiatorId& initiator) const {
   if (type == ReservationType::none) {
-    return true;
+    return !unit_reservation || unit_reservation->host_id == initiator.host_id;
   }
   const Registration* registration = find_registration(initiator);
   return registration != nullptr && (registration->is_holder || admits_registrants(type));
@@ -91,14 +110,15 @@ std::string encode_host_reservations(const HostReservations& state) {
   if (state == HostReservations()) {
     return {};
   }
-  const StoredHeader header{.version = stored_version,
-                            .registration_count = static_cast<uint8_t>(state.registrations.size()),
-                            .type = state.type,
-                            .last_action = state.last_action,
-                            .last_host_id = state.last_initiator.host_id,
-                            .last_port_id = state.last_initiator.port_id,
-                            .generation = state.generation,
-                            .reset_count = state.reset_count};
+  const StoredHeader header{
+      .version = state.unit_reservation ? unit_stored_version : stored_version,
+      .registration_count = static_cast<uint8_t>(state.registrations.size()),
+      .type = state.type,
+      .last_action = state.last_action,
+      .last_host_id = state.last_initiator.host_id,
+      .last_port_id = state.last_initiator.port_id,
+      .generation = state.generation,
+      .reset_count = state.reset_count};
   std::string encoded(view_text(view_struct(header)));
   for (const Registration& registration : state.registrations) {
     const StoredRegistration stored{.key = registration.key,
@@ -108,6 +128,12 @@ std::string encode_host_reservations(const HostReservations& state) {
                                     .protocol = registration.protocol,
                                     .host_identifier = registration.host_identifier};
     encoded.append(view_text(view_struct(stored)));
+  }
+  if (const auto& unit = state.unit_reservation) {
+    encoded.append(
+        view_text(view_struct(StoredUnitReservation{.boot_id = unit->boot_id,
+                                                    .association_id = unit->association_id,
+                                                    .host_id = unit->host_id})));
   }
   return encoded;
 }
@@ -120,8 +146,9 @@ StatusOr<HostReservations> decode_host_reservations(Bytes encoded) {
   if (!header || encoded.size() < header->registration_count * sizeof(StoredRegistration)) {
     return make_input_error("the host reservations are truncated");
   }
-  if (header->version != stored_version || header->registration_count > max_registration_count ||
-      header->type > ReservationType::max || header->last_action > ReservationAction::max) {
+  if ((header->version != stored_version && header->version != unit_stored_version) ||
+      header->registration_count > max_registration_count || header->type > ReservationType::max ||
+      header->last_action > ReservationAction::max_stored) {
     return make_input_error(
         "unsupported host reservations: version={} registration_count={} type={} last_action={}",
         header->version, header->registration_count, static_cast<int>(header->type),
@@ -138,6 +165,8 @@ StatusOr<HostReservations> decode_host_reservations(Bytes encoded) {
     RETURN_IF_ERROR(add_registration(state, *take_struct<StoredRegistration>(encoded)));
   }
   RETURN_IF_ERROR(check_holder_count(state));
+  RETURN_IF_ERROR(header->version == unit_stored_version ? add_unit_reservation(state, encoded)
+                                                         : Status());
   return state;
 }
 

@@ -5,8 +5,10 @@
 // - An initiator has at most one registration, and its key is not 0.
 // - `type` is `none` exactly when no registration is a holder. Under an all-registrants type every
 //   registration is a holder, and under any other type exactly one.
+// - A unit reservation and a registration exclude each other.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -69,7 +71,27 @@ enum class ReservationAction : uint8_t {
   check_read = 9,
   check_write = 10,
   replace_key = 11,  // As register_key, but there must be a current key.
-  max = replace_key,
+  max_stored = replace_key,
+  // SCSI's RESERVE and RELEASE, at format level 4. They are stored as `reserve` and `release`.
+  // `key`
+  // and `argument_key` are the boot_id and the association_id of a UnitReservation.
+  reserve_unit = 12,
+  release_unit = 13,
+  max = release_unit,
+};
+
+constexpr bool is_unit_action(ReservationAction action) {
+  return action == ReservationAction::reserve_unit || action == ReservationAction::release_unit;
+}
+
+// SCSI's RESERVE. It admits every path of its host, so that it survives a controller's failure.
+struct UnitReservation {
+  HostId host_id = 0;
+  // The session that sent the latest RESERVE. Its controller releases the unit when it ends.
+  BootId boot_id = 0;
+  AssociationId association_id = 0;
+
+  bool operator==(const UnitReservation&) const = default;
 };
 
 struct Registration {
@@ -90,6 +112,7 @@ struct HostReservations {
   // The latest change, from which front ends derive their notifications.
   ReservationAction last_action = ReservationAction::register_key;
   InitiatorId last_initiator;
+  std::optional<UnitReservation> unit_reservation;
 
   bool operator==(const HostReservations&) const = default;
 

@@ -110,6 +110,14 @@ CatalogHost make_catalog_host(const ArrayState& state, const wire::HostConfig& c
       host.lun_by_nsid[volume->second.config->nsid()] = assignment.lun();
     }
   }
+  for (const VolumeId volume_id : config.read_only_volume_ids()) {
+    if (const auto volume = state.volumes.find(volume_id); volume != state.volumes.end()) {
+      host.read_only_nsids.push_back(volume->second.config->nsid());
+    }
+  }
+  if (config.maps_all_read_only()) {
+    host.read_only_nsids = all_nsids;
+  }
   if (config.maps_all_volumes()) {
     host.nsids = all_nsids;
     return host;
@@ -243,7 +251,9 @@ Catalog make_catalog(const ArrayState& state, const Observations& observations, 
                                    is_isolated ? VolumeRole::none : get_role(volume, observations)),
                                .reservations = get_host_reservations(*volume.config),
                                .is_limited = volume.config->max_operations_per_second() != 0 ||
-                                             volume.config->max_bytes_per_second() != 0});
+                                             volume.config->max_bytes_per_second() != 0,
+                               .is_read_only = volume.config->read_only(),
+                               .is_thin = is_in_store(*volume.config)});
   }
   std::ranges::sort(all_nsids);
   std::ranges::sort(catalog.volumes, {}, &CatalogVolume::nsid);

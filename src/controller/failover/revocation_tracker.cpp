@@ -77,7 +77,8 @@ bool RevocationTracker::has_changed_since(VolumeId volume_id, uint64_t generatio
   return entry != volumes_.end() && entry->second.change_generation >= generation;
 }
 
-// Returns the hosts that may have lost a volume between config_ and `config`.
+// Returns the hosts that may have lost a volume, or write access to one, between config_ and
+// `config`.
 std::vector<RevocationTracker::HostChange> RevocationTracker::list_host_changes(
     const wire::ArrayConfig& config) const {
   std::vector<HostChange> changes;
@@ -94,7 +95,9 @@ std::vector<RevocationTracker::HostChange> RevocationTracker::list_host_changes(
         (!before.iqn().empty() && after->iqn() != before.iqn())) {
       changes.push_back({.before = &before});
     } else if (after->maps_all_volumes() != before.maps_all_volumes() ||
-               !std::ranges::equal(after->volume_ids(), before.volume_ids())) {
+               after->maps_all_read_only() != before.maps_all_read_only() ||
+               !std::ranges::equal(after->volume_ids(), before.volume_ids()) ||
+               !std::ranges::equal(after->read_only_volume_ids(), before.read_only_volume_ids())) {
       changes.push_back({.before = &before, .after = after});
     }
   }
@@ -107,11 +110,15 @@ void RevocationTracker::record_changes(TrackedVolume& tracked, const wire::Volum
   Revocations& revocations = tracked.revocations;
   for (const auto& [before, after] : host_changes) {
     if (is_volume_mapped(*before, config.id()) &&
-        (after == nullptr || !is_volume_mapped(*after, config.id()))) {
+        (after == nullptr || !is_volume_mapped(*after, config.id()) ||
+         loses_write_access(*before, *after, config.id()))) {
       revocations.revoke_host(before->id(), std::nullopt, generation);
     }
   }
   const wire::VolumeConfig& old_config = *tracked.config;
+  if (config.read_only() && !old_config.read_only()) {
+    revocations.revoke_all(generation);
+  }
   const bool has_new_reservations = config.host_reservations() != old_config.host_reservations();
   if (has_new_reservations) {
     const HostReservations before = get_host_reservations(old_config);

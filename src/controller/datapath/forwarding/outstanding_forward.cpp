@@ -13,7 +13,7 @@ constexpr Duration outcome_wait_timeout = 20s;
 
 bool always_increments_generation(ReservationAction action) {
   return action != ReservationAction::reserve && action != ReservationAction::release &&
-         action != ReservationAction::reset;
+         action != ReservationAction::reset && !is_unit_action(action);
 }
 
 // Returns whether `request` caused the change from `before` to `after`: `ok` if so, `aborted` if

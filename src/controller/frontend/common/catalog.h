@@ -30,7 +30,10 @@ struct CatalogVolume {
   PathState path_state = PathState::inaccessible;
   // For notifications. Only the volume layer decides a conflict, since this copy may be old.
   HostReservations reservations;
-  bool is_limited = false;  // It has a limit on its IOPS or its bandwidth.
+  bool is_limited = false;    // It has a limit on its IOPS or its bandwidth.
+  bool is_read_only = false;  // For every host. See HostView::is_write_protected.
+  // It is in the store: only written blocks use space, and a write of one page is atomic.
+  bool is_thin = false;
 
   bool operator==(const CatalogVolume&) const = default;
 
@@ -59,6 +62,7 @@ struct CatalogHost {
   std::string dhchap_controller_secret;
   std::map<uint32_t, uint32_t> lun_by_nsid;  // Only the LUNs that are not the NSID minus 1.
   bool skips_relogin_delay = false;
+  std::vector<uint32_t> read_only_nsids;  // Of its read-only mappings.
 
   bool operator==(const CatalogHost&) const = default;
 };

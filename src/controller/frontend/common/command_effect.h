@@ -14,7 +14,8 @@ inline bool can_change_state(const IoRequest& request) {
            request.operation != IoOperation::report_reservations;
   }
   Bytes input(request.data, request.length_bytes);
-  return take_struct<ReservationCommand>(input).value().action < ReservationAction::reset;
+  const ReservationAction action = take_struct<ReservationCommand>(input).value().action;
+  return action < ReservationAction::reset || is_unit_action(action);
 }
 
 // Returns whether the effect of `request` depends on the state that it finds. A host does not

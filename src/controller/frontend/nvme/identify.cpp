@@ -91,13 +91,19 @@ IdentifyNamespace describe_common_capabilities(const Catalog& catalog) {
   return data;
 }
 
-IdentifyNamespace describe_namespace(const CatalogVolume& volume, const Catalog& catalog) {
-  IdentifyNamespace data = describe_common_capabilities(catalog);
+IdentifyNamespace describe_namespace(const CatalogVolume& volume, const HostView& view) {
+  IdentifyNamespace data = describe_common_capabilities(view.get_catalog());
   data.nsze = data.ncap = volume.size_bytes / volume.block_bytes;
   data.nuse = volume.path_state == PathState::inaccessible ? 0 : data.nsze;
   data.nsfeat = 1U << 4;  // The preferred granularities below are valid.
   data.npwg = data.npwa = data.npdg = data.npda = data.nows =
       static_cast<uint16_t>(page_bytes / volume.block_bytes - 1);
+  if (volume.is_thin) {
+    // THINP and NSABP. Linux takes the physical block size from the atomic write unit.
+    data.nsfeat |= 0b11;
+    data.nawun = data.nawupf = data.nabsn = data.nabspf = data.npwg;
+  }
+  data.nsattr = view.is_write_protected(volume) ? 1 : 0;
   data.anagrpid = volume.nsid;
   data.nguid = volume.uuid;
   data.lbaf[0].lbads = static_cast<uint8_t>(std::countr_zero(volume.block_bytes));
@@ -114,8 +120,7 @@ Reply identify_namespace(uint32_t nsid, const HostView& view, MutableBytes buffe
   const CatalogVolume* volume = view.find_volume(nsid);
   return volume == nullptr
              ? reply_with_data({}, buffer)
-             : reply_with_data(view_struct(describe_namespace(*volume, view.get_catalog())),
-                               buffer);
+             : reply_with_data(view_struct(describe_namespace(*volume, view)), buffer);
 }
 
 Reply list_namespaces_after(uint32_t nsid, const HostView& view, MutableBytes buffer) {

@@ -37,11 +37,17 @@ CommandStatus check_block_range(const CatalogVolume& volume, uint64_t first_bloc
                                                           : CommandStatus::lba_out_of_range;
 }
 
+bool changes_blocks(const Command& command) {
+  const IoOpcode opcode = get_opcode(command);
+  return opcode == IoOpcode::write || opcode == IoOpcode::write_zeroes ||
+         (opcode == IoOpcode::dataset_management && (command.cdw11 & dataset_deallocate) != 0);
+}
+
 // `volume` is nullptr if the host sees none with the command's NSID.
-CommandStatus check_command(const Command& command, const Catalog& catalog,
+CommandStatus check_command(const Command& command, const HostView& view,
                             const CatalogVolume* volume) {
   const IoOpcode opcode = get_opcode(command);
-  if (!is_opcode_supported(opcode, catalog)) {
+  if (!is_opcode_supported(opcode, view.get_catalog())) {
     return CommandStatus::invalid_opcode;
   }
   if (opcode == IoOpcode::flush && (volume != nullptr || command.nsid == broadcast_nsid)) {
@@ -49,6 +55,9 @@ CommandStatus check_command(const Command& command, const Catalog& catalog,
   }
   if (volume == nullptr) {
     return CommandStatus::invalid_namespace;
+  }
+  if (changes_blocks(command) && view.is_write_protected(*volume)) {
+    return CommandStatus::namespace_write_protected;
   }
   if (is_reservation_opcode(opcode)) {
     return check_reservation_command(command);
@@ -96,7 +105,7 @@ void IoQueue::update_catalog(std::shared_ptr<const CatalogIndex> catalog) {
 }
 
 CommandStatus IoQueue::check_transfer(const Command& command) const {
-  return check_command(command, view_.get_catalog(), view_.find_volume(command.nsid));
+  return check_command(command, view_, view_.find_volume(command.nsid));
 }
 
 bool IoQueue::is_command_limited(const Command& command) const {
@@ -121,7 +130,7 @@ void IoQueue::execute_request(Request& request) {
   const Command& command = request.command;
   const IoOpcode opcode = get_opcode(command);
   const CatalogVolume* volume = view_.find_volume(command.nsid);
-  const CommandStatus status = check_command(command, view_.get_catalog(), volume);
+  const CommandStatus status = check_command(command, view_, volume);
   const bool is_fused = (command.flags & command_flags_fused) != 0;
   if (status != CommandStatus::success) {
     reject_command(command, status);

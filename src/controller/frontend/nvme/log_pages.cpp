@@ -152,7 +152,10 @@ void LogPages::update_view(HostView view) {
   for (const CatalogVolume* volume : view.list_volumes()) {
     const CatalogVolume* previous = view_.find_volume(volume->nsid);
     const bool is_new = previous == nullptr || previous->id != volume->id;
-    changed_nsids[volume->nsid] = is_new || previous->size_bytes != volume->size_bytes;
+    changed_nsids[volume->nsid] =
+        is_new || previous->size_bytes != volume->size_bytes ||
+        previous->is_thin != volume->is_thin ||
+        view_.is_write_protected(*previous) != view.is_write_protected(*volume);
     has_ana_change |= is_new || previous->path_state != volume->path_state;
     if (!is_new && !is_discovery_ && reservation_log_.record_change(*previous, *volume)) {
       notices_.raise_notice(reservation_log_notice);

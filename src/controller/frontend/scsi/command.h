@@ -54,6 +54,9 @@ constexpr bool is_subject_to_limits(CommandType type) {
 }
 constexpr bool needs_active_path(CommandType type) { return type >= CommandType::test_unit_ready; }
 constexpr bool addresses_blocks(CommandType type) { return type >= CommandType::prefetch; }
+constexpr bool changes_blocks(CommandType type) {
+  return type == CommandType::write || type >= CommandType::write_same;
+}
 
 struct CommandFormat {
   CommandType type;

@@ -82,10 +82,11 @@ void add_characteristics(const ReportContext& /*context*/, ParameterData& data) 
   data.resize(64);
 }
 
-void add_provisioning(const ReportContext& /*context*/, ParameterData& data) {
+void add_provisioning(const ReportContext& context, ParameterData& data) {
   data.add_field<1>(0);
   data.add_field<1>(0xE4);  // LBPU, LBPWS, LBPWS10 and LBPRZ.
-  data.add_field<1>(0x01);  // Resource provisioned: every block has its extent on the drives.
+  // Thin, or resource provisioned: every block has its extent on the drives.
+  data.add_field<1>(context.volume->is_thin ? 0x02 : 0x01);
   data.add_field<1>(0);
 }
 

@@ -13,7 +13,7 @@ constexpr std::array unit_attentions{
     outcomes::power_on_or_reset,      outcomes::logical_unit_reset,
     outcomes::access_state_changed,   outcomes::registrations_preempted,
     outcomes::reservations_preempted, outcomes::reservations_released,
-    outcomes::capacity_changed};
+    outcomes::capacity_changed,       outcomes::mode_parameters_changed};
 
 Outcome to_attention(ReservationEvent event) {
   if (event == ReservationEvent::registration_preempted) {
@@ -90,6 +90,9 @@ LogicalUnits::Changes LogicalUnits::update_catalog(std::shared_ptr<const Catalog
       continue;
     }
     compare_volumes(lun, *before, *after);
+    if (old_view.is_write_protected(*before) != view_.is_write_protected(*after)) {
+      raise_attention(lun, outcomes::mode_parameters_changed);
+    }
     const AccessState old_state =
         compute_access_state(old_view.get_catalog(), initiator_.host_id, *before);
     const AccessState new_state = get_access_state(*after);
@@ -106,7 +109,7 @@ LogicalUnits::Changes LogicalUnits::update_catalog(std::shared_ptr<const Catalog
 }
 
 Outcome LogicalUnits::take_pending_attention(uint32_t lun) {
-  uint8_t& bits = attentions_[lun];
+  uint16_t& bits = attentions_[lun];
   if (bits == 0) {
     clear_inventory_attention();
     return outcomes::luns_changed;

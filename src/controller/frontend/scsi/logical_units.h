@@ -63,7 +63,7 @@ class LogicalUnits {
   InitiatorId initiator_;
   HostView view_;
   NsidTable nsids_ = build_nsid_table();
-  std::array<uint8_t, max_volume_count> attentions_{};  // By LUN, one bit for each condition.
+  std::array<uint16_t, max_volume_count> attentions_{};  // By LUN, one bit for each condition.
   std::bitset<max_volume_count> unprobed_luns_;
   bool has_new_inventory_ = false;
 };

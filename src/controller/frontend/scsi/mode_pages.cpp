@@ -30,6 +30,7 @@ constexpr uint8_t all_subpages = 0xFF;
 constexpr uint8_t disable_block_descriptor = 0x08;
 constexpr uint8_t accept_long_descriptor = 0x10;
 constexpr uint8_t supports_dpo_and_fua = 0x10;
+constexpr uint8_t write_protect_bit = 0x80;
 
 void add_header_and_block_descriptor(const ReportContext& context, ParameterData& data) {
   const uint8_t flags = context.cdb[1];
@@ -37,7 +38,8 @@ void add_header_and_block_descriptor(const ReportContext& context, ParameterData
   const bool has_descriptor = (flags & disable_block_descriptor) == 0;
   const bool is_long = has_descriptor && has_long_header && (flags & accept_long_descriptor) != 0;
   data.add_zeros(has_long_header ? 3 : 2);
-  data.add_field<1>(supports_dpo_and_fua);
+  const bool is_write_protected = context.units.get_view().is_write_protected(*context.volume);
+  data.add_field<1>(supports_dpo_and_fua | (is_write_protected ? write_protect_bit : 0));
   data.add_field<1>(is_long ? 1 : 0);
   data.add_zeros(has_long_header ? 3 : 0);
 

@@ -154,6 +154,9 @@ Outcome Nexus::plan_task(Task& task) {
   if (const Outcome outcome = check_path(task, *volume); !outcome.is_good()) {
     return outcome;
   }
+  if (changes_blocks(type) && units_.get_view().is_write_protected(*volume)) {
+    return outcomes::write_protected;
+  }
   if (type == CommandType::reserve_out || get_access_check(type)) {
     task.plan.scratch_bytes = sizeof(ReservationCommand);
   }

@@ -1,11 +1,12 @@
 // The answers that need a current catalog (safety rule 15): sizes, identities, the list of LUNs,
-// and failures for a LUN or an LBA, which a host does not retry on any path.
+// and failures for a LUN, an LBA or write protection, which a host does not retry on any path.
 #include "controller/frontend/scsi/nexus.h"
 
 namespace dyad::scsi {
 
 bool Nexus::try_defer_rejection(Task& task, const Outcome& outcome) {
-  if (outcome != outcomes::lba_out_of_range && outcome != outcomes::lun_not_supported) {
+  if (outcome != outcomes::lba_out_of_range && outcome != outcomes::lun_not_supported &&
+      outcome != outcomes::write_protected) {
     return false;
   }
   task.plan.is_rejected = true;

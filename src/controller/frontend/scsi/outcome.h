@@ -53,10 +53,12 @@ constexpr Outcome invalid_release = make_sense(0x5, 0x2604);
 constexpr Outcome saving_not_supported = make_sense(0x5, 0x3900);
 constexpr Outcome insufficient_registration_resources = make_sense(0x5, 0x5504);
 // DATA PROTECT
+constexpr Outcome write_protected = make_sense(0x7, 0x2700);
 constexpr Outcome space_allocation_failed = make_sense(0x7, 0x2707);
 // UNIT ATTENTION
 constexpr Outcome power_on_or_reset = make_sense(0x6, 0x2900);
 constexpr Outcome logical_unit_reset = make_sense(0x6, 0x2903);
+constexpr Outcome mode_parameters_changed = make_sense(0x6, 0x2A01);
 constexpr Outcome reservations_preempted = make_sense(0x6, 0x2A03);
 constexpr Outcome reservations_released = make_sense(0x6, 0x2A04);
 constexpr Outcome registrations_preempted = make_sense(0x6, 0x2A05);

@@ -242,17 +242,23 @@ Json describe_drives(const ArrayView& view) {
 Json describe_host(const ArrayView& view, const wire::HostConfig& host) {
   const std::map<VolumeId, uint32_t> luns = list_luns(*view.config, host);
   Json volume_names = Json::array();
+  Json read_only_names = Json::array();
   Json lun_by_name = Json::object();
   for (const wire::VolumeConfig& volume : view.config->volumes()) {
     if (const auto entry = luns.find(volume.id()); entry != luns.end()) {
       volume_names.push_back(volume.name());
       lun_by_name[volume.name()] = get_host_visible_lun(entry->second);
+      if (is_mapping_read_only(host, volume.id())) {
+        read_only_names.push_back(volume.name());
+      }
     }
   }
   Json document = summarize_host(view, host);
   document["luns"] = std::move(lun_by_name);
   document["skips_relogin_delay"] = host.skips_relogin_delay();
   document["volumes"] = std::move(volume_names);
+  document["read_only_volumes"] = std::move(read_only_names);
+  document["all_read_only"] = host.maps_all_read_only();
   return document;
 }
 

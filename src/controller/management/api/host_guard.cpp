@@ -62,7 +62,8 @@ Status check_host_keeps_volumes(const ArrayView& view, const wire::HostConfig& h
   for (int index = 0; index < view.config->volumes_size(); ++index) {
     const wire::VolumeConfig& volume = view.config->volumes(index);
     if (is_volume_mapped(host, volume.id()) &&
-        (is_deleted[index] || !is_volume_mapped(next_host, volume.id()))) {
+        (is_deleted[index] || !is_volume_mapped(next_host, volume.id()) ||
+         loses_write_access(host, next_host, volume.id()))) {
       return check_volume_unused(view, host, volume, is_deleted[index]);
     }
   }

@@ -31,6 +31,7 @@ StatusOr<VolumeSelection> get_volume_selection(const RequestFields& fields) {
   VolumeSelection selection;
   ASSIGN_OR_RETURN(selection.names, fields.get_value<Names>("volumes", Names()));
   ASSIGN_OR_RETURN(selection.all, fields.get_value<bool>("all_volumes", false));
+  ASSIGN_OR_RETURN(selection.is_read_only, fields.get_value<bool>("read_only", false));
   return selection;
 }
 
@@ -58,18 +59,19 @@ StatusOr<VolumeSelection> get_required_selection(const RequestFields& fields) {
 
 StatusOr<Json> handle_map_volumes(RequestContext& context, const std::string& name) {
   ASSIGN_OR_RETURN(const RequestFields fields,
-                   context.read_fields({"volumes", "all_volumes", "lun", "force"}));
+                   context.read_fields({"volumes", "all_volumes", "lun", "read_only", "force"}));
   ASSIGN_OR_RETURN(const VolumeSelection selection, get_required_selection(fields));
   ASSIGN_OR_RETURN(const uint64_t lun, fields.get_value<uint64_t>("lun", 0));
   const bool has_lun = fields.contains("lun");
   if (has_lun && selection.names.size() != 1) {
     return make_input_error("--lun needs exactly one volume");
   }
-  RETURN_IF_ERROR(
-      context.update_host_access(fields, [=](const ArrayView&, wire::ArrayConfig& config) {
-        return has_lun ? map_volume_at_lun(config, name, selection.names[0], lun)
-                       : map_volumes(config, name, selection);
-      }));
+  RETURN_IF_ERROR(context.update_host_access(fields, [=](const ArrayView&,
+                                                         wire::ArrayConfig& config) {
+    return has_lun
+               ? map_volume_at_lun(config, name, selection.names[0], lun, selection.is_read_only)
+               : map_volumes(config, name, selection);
+  }));
   return handle_get_host(context, name);
 }
 
