@@ -12,7 +12,7 @@ struct VersionRange {
   constexpr bool contains(uint32_t version) const { return min <= version && version <= max; }
 };
 
-constexpr VersionRange enclosure_protocol_versions{.min = 1, .max = 2};
+constexpr VersionRange enclosure_protocol_versions{.min = 1, .max = 3};
 constexpr VersionRange mirror_protocol_versions{.min = 5, .max = 5};
 
 // The format level covers the system volume, recovery records, the journal and the cache file.

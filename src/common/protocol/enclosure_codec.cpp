@@ -51,6 +51,31 @@ StatusOr<std::map<VolumeId, Reservation>> decode_reservations(ReservationEntries
   return reservations;
 }
 
+void encode_record_entry(std::string_view key, std::optional<std::string_view> value,
+                         wire::RecordEntry& entry) {
+  entry.set_key(std::string(key));
+  if (value) {
+    entry.set_value(std::string(*value));
+  }
+}
+
+void encode_record_changes(const RecordChanges& changes, RecordEntries& entries) {
+  for (const auto& [key, value] : changes) {
+    encode_record_entry(key, value, *entries.Add());
+  }
+}
+
+StatusOr<RecordChanges> decode_record_changes(RecordEntries& entries) {
+  RecordChanges changes;
+  for (wire::RecordEntry& entry : entries) {
+    changes.insert_or_assign(
+        changes.end(), std::move(*entry.mutable_key()),
+        entry.has_value() ? std::optional(std::move(*entry.mutable_value())) : std::nullopt);
+  }
+  RETURN_IF_ERROR(check_record_changes(changes));
+  return changes;
+}
+
 void encode_position(const StorePosition& position, wire::StorePosition& message) {
   message.set_generation(position.generation);
   message.set_base_generation(position.base_generation);

@@ -19,6 +19,14 @@ void encode_reservations(const std::map<VolumeId, Reservation>& reservations,
 StatusOr<Reservation> decode_reservation(wire::ReservationEntry& entry);
 StatusOr<std::map<VolumeId, Reservation>> decode_reservations(ReservationEntries& entries);
 
+using RecordEntries = google::protobuf::RepeatedPtrField<wire::RecordEntry>;
+
+void encode_record_entry(std::string_view key, std::optional<std::string_view> value,
+                         wire::RecordEntry& entry);
+void encode_record_changes(const RecordChanges& changes, RecordEntries& entries);
+// It moves the values out of its argument, and checks their limits.
+StatusOr<RecordChanges> decode_record_changes(RecordEntries& entries);
+
 void encode_position(const StorePosition& position, wire::StorePosition& message);
 StorePosition decode_position(const wire::StorePosition& message);
 

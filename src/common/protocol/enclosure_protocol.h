@@ -5,6 +5,7 @@
 #include "common/base/limits.h"
 #include "common/base/time.h"
 #include "common/format/extent.h"
+#include "common/format/record_set.h"
 #include "common/format/reservation_ids.h"
 
 namespace dyad {
@@ -33,6 +34,8 @@ constexpr uint32_t max_shard_count = 256;
 
 // It adds frame checksums, the store's summary and position, find_data, no_space and free space.
 constexpr uint16_t verified_enclosure_protocol = 2;
+// It adds keyed records, and replies that have only what changed.
+constexpr uint16_t incremental_enclosure_protocol = 3;
 
 // Every controller may read the reservations from this ID on, at any epoch: a replay needs both
 // halves of the journal pool.
@@ -111,6 +114,13 @@ constexpr size_t max_pending_command_count = 4096;
 constexpr size_t max_heartbeat_payload_bytes = 4 * kib;
 constexpr uint64_t max_table_bytes = 16 * mib;
 constexpr uint32_t max_control_message_bytes = max_table_bytes + 64 * kib;
+// A delta can have each mirrored record that exists, and the keys of ChangeLog::max_item_count
+// more.
+constexpr uint32_t max_control_reply_bytes =
+    max_control_message_bytes + 2 * max_mirrored_record_bytes;
+// A takeover's transaction may wait behind one page.
+constexpr uint32_t max_record_page_count = 4096;
+constexpr uint64_t max_record_page_bytes = mib;
 constexpr uint32_t max_drive_message_bytes = sizeof(CommandHeader) + stripe_unit_bytes;
 
 // Returns whether the opcode is known, and the range is aligned and within the transfer limit.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/log.h"
+#include "common/format/features.h"
 #include "common/protocol/enclosure_codec.h"
 
 namespace dyad {
@@ -52,6 +53,11 @@ std::optional<uint64_t> find_reserve_bytes(const std::map<VolumeId, Reservation>
     return std::nullopt;
   }
   return identity->format_level() >= counted_store_format_level ? identity->cache_bytes() : 0;
+}
+
+std::optional<bool> permits_records(const std::map<VolumeId, Reservation>& reservations) {
+  const std::optional<uint32_t> level = find_format_level(reservations);
+  return level ? std::optional(has_feature(*level, Feature::store)) : std::nullopt;
 }
 
 Status check_same_store(const StoreSummary& known, const StoreSummary& present) {

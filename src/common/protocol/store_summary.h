@@ -50,6 +50,9 @@ std::optional<uint32_t> find_format_level(const std::map<VolumeId, Reservation>&
 // The same for the space that the enclosure reserves for dirty data: the cache's size at level 3.
 std::optional<uint64_t> find_reserve_bytes(const std::map<VolumeId, Reservation>& reservations);
 
+// The same for whether the store may have keyed records.
+std::optional<bool> permits_records(const std::map<VolumeId, Reservation>& reservations);
+
 // These fail with kFailedPrecondition unless the store of `present` is that of `known`, and has
 // passed through the state that `known` describes. `known` must have been learned earlier.
 Status check_same_store(const StoreSummary& known, const StoreSummary& present);

@@ -10,6 +10,8 @@
 #include "common/base/callback.h"
 #include "common/base/ids.h"
 #include "common/base/status.h"
+#include "common/config/record_tables.h"
+#include "common/format/reservation.h"
 #include "common/protocol/array_config.pb.h"
 #include "common/protocol/controller_report.pb.h"
 #include "common/protocol/enclosure_status.h"
@@ -45,6 +47,8 @@ struct ControllerView {
 struct ArrayView {
   Slot local_slot = Slot::a;
   std::shared_ptr<const wire::ArrayConfig> config;
+  // The mirrored tables, at the same generation. They are empty below format level 4.
+  std::shared_ptr<const RecordSet> records = std::make_shared<RecordSet>();
   uint64_t generation = 0;
   uint64_t drive_bytes = 0;
   RedundancyState state = RedundancyState::offline;
@@ -65,6 +69,12 @@ struct ArrayView {
 // stored only if no ownership, mode or configuration changed since `view`; otherwise the mutation
 // runs again on a newer view. So a condition that it checks on those still holds when it commits.
 using ConfigMutation = Callback<Status(const ArrayView& view, wire::ArrayConfig& config)>;
+// The same, but it also edits keyed records, in the same transaction. The condition covers the
+// records too: every change of one advances view.generation.
+using ArrayMutation =
+    Callback<Status(const ArrayView& view, wire::ArrayConfig& config, RecordEditor& records)>;
+
+ArrayMutation to_array_mutation(ConfigMutation mutation);
 
 // All functions and callbacks run on the control reactor.
 class ControlPlane {
@@ -78,7 +88,17 @@ class ControlPlane {
   // partner has applied it or is out of the mirror session, and the owner of each changed volume
   // has applied it or is fenced. It gets kUnavailable if the enclosure is unreachable and nothing
   // changed, and kUnknown if the outcome is unknown.
-  virtual void update_config(ConfigMutation mutation, Callback<void(Status)> on_done) = 0;
+  virtual void update_array(ArrayMutation mutation, Callback<void(Status)> on_done) = 0;
+  void update_config(ConfigMutation mutation, Callback<void(Status)> on_done) {
+    update_array(to_array_mutation(std::move(mutation)), std::move(on_done));
+  }
+
+  // Reads a page of any table from the enclosure. It has every change that was complete before the
+  // call. To continue, narrow `range` beyond the page's last key.
+  virtual void read_records(RecordTable /*table*/, const RecordRange& /*range*/,
+                            Callback<void(StatusOr<RecordPage>)> on_done) {
+    on_done(absl::UnavailableError("this controller has no enclosure"));
+  }
 
   // `on_done` gets OK once get_view() has every change that either controller had acknowledged or
   // shown before this call (safety rule 15). That takes one round trip to the partner or to the

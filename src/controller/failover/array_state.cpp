@@ -111,7 +111,8 @@ StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange rea
   ArrayState state{.generation = table.generation,
                    .drive_bytes = table.drive_bytes,
                    .system_volume = std::move(system_volume.mapped()),
-                   .config = previous.config};
+                   .config = previous.config,
+                   .records = std::make_shared<RecordSet>(std::move(table.records))};
   if (state.config == nullptr || state.system_volume.value != previous.system_volume.value) {
     ASSIGN_OR_RETURN(wire::ArrayConfig config, decode_stored_config(state.system_volume.value));
     RETURN_IF_ERROR(validate_array_config(config, table.drive_bytes));

@@ -42,6 +42,8 @@ struct ArrayState {
   uint64_t drive_bytes = 0;
   Reservation system_volume;
   std::shared_ptr<const wire::ArrayConfig> config;
+  // The mirrored tables. The pointer changes only when they may have.
+  std::shared_ptr<const RecordSet> records = std::make_shared<RecordSet>();
   // Empty if this firmware cannot read the format level.
   std::map<VolumeId, VolumeState> volumes;
   std::map<PartitionId, PartitionState> partitions;

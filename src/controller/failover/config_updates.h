@@ -11,7 +11,7 @@ namespace dyad {
 class ConfigUpdates {
  public:
   struct Update {
-    ConfigMutation mutation;
+    ArrayMutation mutation;
     Callback<void(Status)> on_done;
     uint64_t generation = 0;  // The generation that stored it.
   };

@@ -328,7 +328,8 @@ Task<Status> Coordinator::commit_transition(const Transition& transition) {
 
 Task<> Coordinator::apply_config_update(ConfigUpdates::Update update) {
   wire::ArrayConfig config = *store_.get_state().config;
-  Status status = update.mutation(get_view(), config);
+  RecordEditor records(*store_.get_state().records);
+  Status status = update.mutation(get_view(), config, records);
   status = status.ok() ? validate_array_config(config, store_.get_state().drive_bytes) : status;
   status = status.ok() ? check_new_feature_use(*store_.get_state().config, config) : status;
   status = status.ok() ? store_.seal_secrets(config) : status;
@@ -336,8 +337,9 @@ Task<> Coordinator::apply_config_update(ConfigUpdates::Update update) {
     update.on_done(status);
     co_return;
   }
-  const Transition transition =
+  Transition transition =
       plan_config_change(store_.get_state(), observe(), config, options_.initial_lsn);
+  transition.transaction.record_changes = records.get_changes();
   status = co_await commit_transition(transition);
   config_updates_.record_outcome(std::move(update), status, store_.get_state().generation);
 }

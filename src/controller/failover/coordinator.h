@@ -58,7 +58,11 @@ class Coordinator : public ControlPlane, public CatalogSource {
   void mark_listening();
 
   ArrayView get_view() const override;
-  void update_config(ConfigMutation mutation, Callback<void(Status)> on_done) override;
+  void update_array(ArrayMutation mutation, Callback<void(Status)> on_done) override;
+  void read_records(RecordTable table, const RecordRange& range,
+                    Callback<void(StatusOr<RecordPage>)> on_done) override {
+    store_.read_records(table, range, std::move(on_done));
+  }
   void confirm_config(Callback<void(Status)> on_done) override;
   void find_lost_ranges(LostRangeQuery query) override {
     shards_ != nullptr ? shards_->find_lost_ranges(std::move(query))

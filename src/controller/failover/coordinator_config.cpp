@@ -9,7 +9,7 @@ constexpr Duration confirmation_timeout = 1s;
 
 }  // namespace
 
-void Coordinator::update_config(ConfigMutation mutation, Callback<void(Status)> on_done) {
+void Coordinator::update_array(ArrayMutation mutation, Callback<void(Status)> on_done) {
   config_updates_.enqueue_update({.mutation = std::move(mutation), .on_done = std::move(on_done)});
   wake_loop();
 }

@@ -476,6 +476,7 @@ ArrayView Coordinator::get_view() const {
   ArrayView view{
       .local_slot = observations.slot,
       .config = state.config,
+      .records = state.records,
       .generation = state.generation,
       .drive_bytes = state.drive_bytes,
       .enclosure_reachable = detector_.is_enclosure_reachable(),

@@ -19,9 +19,9 @@ Status StateStore::seal_secrets(wire::ArrayConfig& config) {
 
 Task<Status> StateStore::refresh_state() {
   announced_generation_ = 0;
-  auto table = co_await await_callback<StatusOr<ReservationTable>>(
-      [&](auto on_reply) { client_.read_table(on_reply); });
-  co_return co_await receive_table(std::move(table));
+  auto update = co_await await_callback<StatusOr<TableUpdate>>(
+      [&](auto on_reply) { client_.read_changes(table_.generation, on_reply); });
+  co_return co_await receive_table(std::move(update));
 }
 
 Task<Status> StateStore::commit_transaction(const ReservationTransaction& transaction) {
@@ -33,26 +33,26 @@ Task<Status> StateStore::commit_transaction(const ReservationTransaction& transa
       released_volume_ids_.insert(volume_id);
     }
   }
-  auto table = co_await await_callback<StatusOr<ReservationTable>>(
-      [&](auto on_reply) { client_.compare_and_swap(transaction, on_reply); });
-  co_return co_await receive_table(std::move(table));
+  auto update = co_await await_callback<StatusOr<TableUpdate>>(
+      [&](auto on_reply) { client_.commit_changes(transaction, on_reply); });
+  co_return co_await receive_table(std::move(update));
 }
 
-Task<Status> StateStore::receive_table(StatusOr<ReservationTable> table) {
-  is_outcome_unknown_ = !table.ok();
-  if (!table.ok()) {
-    co_return table.status();
+Task<Status> StateStore::receive_table(StatusOr<TableUpdate> update) {
+  is_outcome_unknown_ = !update.ok();
+  if (!update.ok()) {
+    co_return update.status();
   }
-  if (const Status status = adopt_table(*std::move(table)); !status.ok()) {
+  if (const Status status = adopt_table(*std::move(update)); !status.ok()) {
     on_fatal_error_(status);
     co_await std::suspend_always();
   }
   co_return Status();
 }
 
-Status StateStore::adopt_table(ReservationTable table) {
-  ASSIGN_OR_RETURN(ArrayState state,
-                   decode_array_state(std::move(table), readable_levels_, state_, sealer_));
+Status StateStore::adopt_table(TableUpdate update) {
+  RETURN_IF_ERROR(apply_table_update(std::move(update), table_));
+  ASSIGN_OR_RETURN(ArrayState state, decode_array_state(table_, readable_levels_, state_, sealer_));
   for (const auto& [volume_id, volume] : state.volumes) {
     const auto previous = state_.volumes.find(volume_id);
     if (previous != state_.volumes.end() && previous->second.is_held_by(boot_id_) &&

@@ -38,13 +38,19 @@ class StateStore {
   // Fails as ReservationClient::compare_and_swap does, and the state is then stale.
   Task<Status> commit_transaction(const ReservationTransaction& transaction);
 
+  // It may run beside the operations above.
+  void read_records(RecordTable table, const RecordRange& range,
+                    Callback<void(StatusOr<RecordPage>)> on_done) {
+    client_.read_records(table, range, std::move(on_done));
+  }
+
   void reconnect(BootId new_boot_id = 0) { client_.reconnect(new_boot_id); }
 
   void check_invariants() const;
 
  private:
-  Task<Status> receive_table(StatusOr<ReservationTable> table);
-  Status adopt_table(ReservationTable table);
+  Task<Status> receive_table(StatusOr<TableUpdate> update);
+  Status adopt_table(TableUpdate update);
 
   Reactor& reactor_;
   SecretSealer sealer_;
@@ -52,7 +58,8 @@ class StateStore {
   const BootId boot_id_;
   const VersionRange readable_levels_;
   Callback<void(Status)> on_fatal_error_;
-  ArrayState state_;
+  ReservationTable table_;
+  ArrayState state_;  // Decoded from table_.
   uint64_t announced_generation_ = 0;
   bool is_outcome_unknown_ = true;
   // The volumes that the last transaction gave up. Losing any other means being fenced.

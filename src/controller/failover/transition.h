@@ -85,7 +85,10 @@ struct Transition {
   ReservationTransaction transaction;
   std::array<uint32_t, step_count> volume_counts{};
 
-  bool is_empty() const { return transaction.updates.empty() && transaction.removals.empty(); }
+  bool is_empty() const {
+    return transaction.updates.empty() && transaction.removals.empty() &&
+           transaction.record_changes.empty();
+  }
 };
 
 // Also raises the epoch.

@@ -7,7 +7,7 @@ namespace dyad::enclosure {
 
 RequestQueue::RequestQueue(Reactor& reactor, const EnclosureAccess& access, ConnectionKind kind)
     : reactor_(reactor),
-      connection_(reactor, access, make_channel_index(kind), max_control_message_bytes, *this) {}
+      connection_(reactor, access, make_channel_index(kind), max_control_reply_bytes, *this) {}
 
 void RequestQueue::send_request(const wire::EnclosureRequest& request, ReplyCallback on_reply) {
   std::string body = request.SerializeAsString();

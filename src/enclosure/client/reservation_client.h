@@ -16,6 +16,7 @@ class RequestQueue;
 class ReservationClient {
  public:
   using TableCallback = Callback<void(StatusOr<ReservationTable>)>;
+  using UpdateCallback = Callback<void(StatusOr<TableUpdate>)>;
 
   ReservationClient(Reactor& reactor, const EnclosureAccess& access);
   ~ReservationClient();
@@ -26,6 +27,15 @@ class ReservationClient {
   // Replies with the resulting table. kAborted: the generation differs. kInvalidArgument: the
   // transaction breaks a rule. After any other error the outcome is unknown.
   void compare_and_swap(const ReservationTransaction& transaction, TableCallback on_reply);
+
+  // These two are the same for a caller that has the table of `known_generation`, or of the
+  // transaction's expected_generation. From protocol 3 on, the reply has only what changed.
+  void read_changes(uint64_t known_generation, UpdateCallback on_reply);
+  void commit_changes(ReservationTransaction transaction, UpdateCallback on_reply);
+
+  // Reads at most max_record_page_count records and max_record_page_bytes.
+  void read_records(RecordTable table, const RecordRange& range,
+                    Callback<void(StatusOr<RecordPage>)> on_reply);
 
   // Replaces the connection, unless it is with the restarted process `new_boot_id`. The calls that
   // it has sent fail before this returns.

@@ -2,6 +2,7 @@
 
 #include "common/link/protobuf_message.h"
 #include "common/protocol/enclosure_codec.h"
+#include "enclosure/server/table_replies.h"
 
 namespace dyad::enclosure {
 
@@ -14,12 +15,18 @@ Status ControlConnection::handle_message(uint16_t type, Bytes body) {
   begin_operation();
   const bool is_heartbeat_connection =
       get_connection_kind(get_client().channel_index) == ConnectionKind::heartbeat;
+  const bool is_incremental = get_protocol_version() >= incremental_enclosure_protocol;
+  const uint64_t known_generation = is_incremental ? request.known_generation() : 0;
   if (request.has_heartbeat() && is_heartbeat_connection) {
     handle_heartbeat(request.heartbeat());
   } else if (request.has_read_table()) {
-    request_table(std::nullopt);
+    request_table(std::nullopt, known_generation);
   } else if (request.has_transaction()) {
-    handle_transaction(*request.mutable_transaction());
+    handle_transaction(*request.mutable_transaction(), known_generation);
+  } else if (request.has_transaction_with_records() && is_incremental) {
+    handle_transaction(*request.mutable_transaction_with_records(), known_generation);
+  } else if (request.has_read_records() && is_incremental) {
+    request_records(std::move(*request.mutable_read_records()));
   } else if (request.has_write_bytes_per_second()) {
     core_.drive_service.set_write_rate(request.write_bytes_per_second(),
                                        [this] { send_reply({}); });
@@ -41,35 +48,56 @@ void ControlConnection::handle_close(bool is_closed_by_client) {
   }
 }
 
-void ControlConnection::handle_transaction(wire::EnclosureRequest::Transaction& message) {
+void ControlConnection::handle_transaction(wire::EnclosureRequest::Transaction& message,
+                                           uint64_t known_generation) {
   auto updates = decode_reservations(*message.mutable_updates());
-  if (!updates.ok()) {
-    send_error(updates.status());
+  auto record_changes = decode_record_changes(*message.mutable_records());
+  if (!updates.ok() || !record_changes.ok()) {
+    send_error(updates.ok() ? record_changes.status() : updates.status());
     return;
   }
   request_table(
       ReservationTransaction{.expected_generation = message.expected_generation(),
                              .updates = *std::move(updates),
-                             .removals = {message.removals().begin(), message.removals().end()}});
+                             .removals = {message.removals().begin(), message.removals().end()},
+                             .record_changes = *std::move(record_changes)},
+      known_generation);
 }
 
-void ControlConnection::request_table(std::optional<ReservationTransaction> transaction) {
-  const auto send_table = [this](const Status& status) {
+void ControlConnection::request_table(std::optional<ReservationTransaction> transaction,
+                                      uint64_t known_generation) {
+  const auto send_table = [this, known_generation](const Status& status) {
     if (!status.ok()) {
       send_error(status);
       return;
     }
-    const ReservationTable& table = core_.committer.get_durable_state().table;
-    wire::EnclosureReply reply;
-    reply.set_generation(table.generation);
-    if (get_protocol_version() >= verified_enclosure_protocol) {
-      encode_position(get_position(core_.committer.get_durable_state()), *reply.mutable_position());
-    }
-    reply.set_drive_bytes(table.drive_bytes);
-    encode_reservations(table.reservations, *reply.mutable_reservations());
+    wire::EnclosureReply reply = make_position_reply();
+    add_table(core_.committer.get_durable_state().table, core_.committer.get_change_log(),
+              known_generation, reply);
     send_reply(reply);
   };
   core_.reservation_service.submit_request(*this, std::move(transaction), send_table);
+}
+
+void ControlConnection::request_records(wire::EnclosureRequest::RecordQuery query) {
+  core_.reservation_service.submit_request(
+      *this, std::nullopt, [this, query = std::move(query)](Status status) {
+        wire::EnclosureReply reply = make_position_reply();
+        if (status.ok()) {
+          status = add_record_page(core_.committer.get_durable_state().table, query, reply);
+        }
+        status.ok() ? send_reply(reply) : send_error(status);
+      });
+}
+
+wire::EnclosureReply ControlConnection::make_position_reply() const {
+  const StoredState& state = core_.committer.get_durable_state();
+  wire::EnclosureReply reply;
+  reply.set_generation(state.table.generation);
+  if (get_protocol_version() >= verified_enclosure_protocol) {
+    encode_position(get_position(state), *reply.mutable_position());
+  }
+  return reply;
 }
 
 void ControlConnection::handle_heartbeat(const wire::EnclosureRequest::Heartbeat& heartbeat) {

@@ -31,8 +31,10 @@ class ControlConnection final : public Connection {
   bool has_pending_replies() const override { return has_request_; }
   bool is_saturated() const override { return has_request_; }
 
-  void handle_transaction(wire::EnclosureRequest::Transaction& message);
-  void request_table(std::optional<ReservationTransaction> transaction);
+  void handle_transaction(wire::EnclosureRequest::Transaction& message, uint64_t known_generation);
+  void request_table(std::optional<ReservationTransaction> transaction, uint64_t known_generation);
+  void request_records(wire::EnclosureRequest::RecordQuery query);
+  wire::EnclosureReply make_position_reply() const;
   void handle_heartbeat(const wire::EnclosureRequest::Heartbeat& heartbeat);
   uint64_t get_durable_sequence(CacheId cache_id) const;
   void send_heartbeat_reply(CacheId cache_id, uint64_t max_cache_sequence);

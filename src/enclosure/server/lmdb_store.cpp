@@ -11,7 +11,7 @@
 namespace dyad::enclosure {
 namespace {
 
-// The first byte of a key, so the version is the first record and the digest the last. Markers are
+// The first byte of a key, so the version is the first record. Markers are
 // records of their own, adjacent to each other, so that updating all of them rewrites few pages.
 enum class StoreRecordKind : uint8_t {
   version,
@@ -24,6 +24,8 @@ enum class StoreRecordKind : uint8_t {
   counters,
   runs,
   digest,
+  // Format level 4 adds the following. The rest of its key is a qualified key.
+  keyed_record,
 };
 
 // It covers all other records, so a page of an earlier commit cannot pass for a current one.
@@ -39,6 +41,7 @@ struct StoreContents {
   std::optional<MediaIdentity> identity;
   std::optional<StoreDigest> digest;
   StoredState state;
+  RecordSet::Builder records;
 };
 
 template <WireStruct T>
@@ -57,6 +60,10 @@ Status decode_struct(Bytes value, T& output) {
 
 std::string make_key(StoreRecordKind kind, uint64_t id = 0) {
   return encode_struct(kind) + encode_struct(id);
+}
+
+std::string make_record_key(std::string_view qualified_key) {
+  return encode_struct(StoreRecordKind::keyed_record).append(qualified_key);
 }
 
 std::vector<LmdbDatabase::Mutation> encode_update(const StateUpdate& update) {
@@ -84,6 +91,12 @@ std::vector<LmdbDatabase::Mutation> encode_update(const StateUpdate& update) {
   }
   for (const CacheId cache_id : update.removed_caches) {
     mutations.push_back({make_key(StoreRecordKind::cache, cache_id), std::nullopt});
+  }
+  update.records.visit_records([&](const KeyedRecord& record) {
+    mutations.push_back({make_record_key(record.key), std::string(record.value)});
+  });
+  for (const auto& [key, value] : update.record_changes) {
+    mutations.push_back({make_record_key(key), value});
   }
   return mutations;
 }
@@ -132,7 +145,9 @@ Status decode_reservation_record(Bytes value, Reservation& output) {
 Status decode_record(Bytes key, Bytes value, StoreContents& contents) {
   const auto kind = take_struct<StoreRecordKind>(key);
   uint64_t id = 0;
-  RETURN_IF_ERROR(decode_struct(key, id));
+  if (kind != StoreRecordKind::keyed_record) {
+    RETURN_IF_ERROR(decode_struct(key, id));
+  }
   ReservationTable& table = contents.state.table;
   switch (*kind) {
     case StoreRecordKind::version:
@@ -155,6 +170,8 @@ Status decode_record(Bytes key, Bytes value, StoreContents& contents) {
     case StoreRecordKind::digest:
       contents.digest = StoreDigest();
       return decode_struct(value, *contents.digest);
+    case StoreRecordKind::keyed_record:
+      return contents.records.add_record({.key = view_text(key), .value = view_text(value)});
   }
   return make_input_error("unknown record kind {}", static_cast<int>(*kind));
 }
@@ -207,7 +224,7 @@ StatusOr<StoredState> LmdbStore::load_state() {
   checksum_sum_ = 0;
   RETURN_IF_ERROR(database_->visit_records([&](Bytes key, Bytes value) {
     const Status status = decode_record(key, value, contents);
-    if (!contents.digest) {
+    if (key.front() != static_cast<std::byte>(StoreRecordKind::digest)) {
       const uint32_t checksum = compute_record_checksum(key, value);
       record_checksums_.emplace(view_text(key), checksum);
       checksum_sum_ += checksum;
@@ -228,6 +245,7 @@ StatusOr<StoredState> LmdbStore::load_state() {
   format_level_ = find_format_level(contents.state.table.reservations).value_or(0);
   contents.state.enclosure_id = identity_.enclosure_id;
   contents.state.table.drive_bytes = identity_.drive_bytes;
+  contents.state.table.records = contents.records.take_set();
   derive_drive_use(contents.state);
   return std::move(contents.state);
 }

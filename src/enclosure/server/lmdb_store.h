@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "enclosure/server/drive_file.h"
 #include "enclosure/server/lmdb_database.h"
 #include "enclosure/server/storage.h"
@@ -34,7 +36,7 @@ class LmdbStore final : public ReservationStore {
   bool is_in_memory_ = false;
   MediaIdentity identity_;
   // The checksums of all records but the digest, by key, as the latest update leaves them.
-  std::map<std::string, uint32_t> record_checksums_;
+  absl::flat_hash_map<std::string, uint32_t> record_checksums_;
   uint64_t checksum_sum_ = 0;
   uint64_t stored_run_id_ = 0;  // Of the last run in the file, or 0 at version 1.
   uint32_t format_level_ = 0;

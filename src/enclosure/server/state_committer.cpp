@@ -184,6 +184,13 @@ void StateCommitter::add_transaction(ReservationTransaction transaction,
   update.generation = state_.table.generation + 1;
   update.reservations = std::move(transaction.updates);
   update.removed_volumes = std::move(transaction.removals);
+  update.record_changes = std::move(transaction.record_changes);
+  // The enclosure of release 1.3.0 refuses a store that has records.
+  if (!state_.table.records.is_empty() && !permits_records(update.reservations).value_or(true)) {
+    state_.table.records.visit_records([&](const KeyedRecord& record) {
+      update.record_changes[std::string(record.key)] = std::nullopt;
+    });
+  }
 }
 
 void StateCommitter::add_history(StateUpdate& update) const {
@@ -264,6 +271,9 @@ void StateCommitter::finish_commit() {
     refresh_timer_->start(Duration::zero());
   }
   const std::optional<DriveUse> previous_use = state_.drive_use;
+  if (update_->generation) {
+    change_log_.add_transaction(*update_);
+  }
   apply_update(*std::exchange(update_, nullptr), state_);
   if (previous_use) {
     labels_.set_commit_count(get_position(state_).commit_count);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "enclosure/server/cache_registry.h"
+#include "enclosure/server/change_log.h"
 #include "enclosure/server/drive_labels.h"
 #include "enclosure/server/store_copies.h"
 #include "enclosure/server/store_recovery.h"
@@ -39,6 +40,7 @@ class StateCommitter {
   void start_run(Callback<void()> on_started);
 
   const StoredState& get_durable_state() const { return state_; }
+  const ChangeLog& get_change_log() const { return change_log_; }
   const DriveLabels& get_labels() const { return labels_; }
   // Every commit includes the registry's changes.
   CacheRegistry& get_cache_registry() { return cache_registry_; }
@@ -79,6 +81,7 @@ class StateCommitter {
   const bool supports_version_1_;
   const uint64_t run_id_;
   StoredState state_;
+  ChangeLog change_log_{state_.table.generation};
   CacheRegistry cache_registry_;
 
   bool is_history_required_;  // New updates have version 2.

@@ -7,7 +7,9 @@ void apply_update(const StateUpdate& update, StoredState& state) {
   if (update.is_snapshot) {
     reservations.clear();
     state.caches.clear();
+    state.table.records = update.records;
   }
+  state.table.records.apply_changes(update.record_changes);
   state.table.generation = update.generation.value_or(state.table.generation);
   for (const auto& [volume_id, reservation] : update.reservations) {
     Reservation& stored = reservations[volume_id];
@@ -47,7 +49,8 @@ StateUpdate make_snapshot(StoredState state, const StateUpdate& update) {
                        .reservations = std::move(state.table.reservations),
                        .caches = std::move(state.caches),
                        .history = std::move(state.history),
-                       .is_snapshot = true};
+                       .is_snapshot = true,
+                       .records = std::move(state.table.records)};
   for (const auto& [volume_id, reservation] : snapshot.reservations) {
     snapshot.markers.emplace_hint(snapshot.markers.end(), volume_id, reservation.marker);
   }

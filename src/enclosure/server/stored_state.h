@@ -69,6 +69,8 @@ struct StateUpdate {
   std::vector<CacheId> removed_caches;
   std::optional<StoreHistory> history;  // It replaces the state's. Empty only at file version 1.
   bool is_snapshot = false;             // It has the whole state, and first removes what is stored.
+  RecordSet records;                    // Only in a snapshot.
+  RecordChanges record_changes;
 };
 
 void apply_update(const StateUpdate& update, StoredState& state);

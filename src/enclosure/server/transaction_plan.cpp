@@ -1,8 +1,10 @@
 #include "enclosure/server/transaction_plan.h"
 
+#include <algorithm>
 #include <set>
 
 #include "common/protocol/enclosure_protocol.h"
+#include "common/protocol/store_summary.h"
 
 namespace dyad::enclosure {
 namespace {
@@ -26,6 +28,31 @@ Status check_table_size(const ReservationTable& table, const ReservationTransact
   if (table_bytes > max_table_bytes) {
     return make_input_error("table_bytes={} exceeds max_table_bytes={}", table_bytes,
                             max_table_bytes);
+  }
+  return {};
+}
+
+// A transaction that adds no bytes always passes, so a full table can still be updated and trimmed.
+Status check_records(const ReservationTable& table, const ReservationTransaction& transaction) {
+  const RecordChanges& changes = transaction.record_changes;
+  if (changes.empty()) {
+    return {};
+  }
+  std::optional<bool> is_permitted = permits_records(transaction.updates);
+  if (!is_permitted) {
+    is_permitted = !table.records.is_empty() || permits_records(table.reservations).value_or(false);
+  }
+  if (!*is_permitted &&
+      std::ranges::any_of(changes, [](const auto& change) { return change.second.has_value(); })) {
+    return make_input_error("keyed records need format level 4");
+  }
+  for (const bool is_mirrored : {true, false}) {
+    const uint64_t record_bytes = table.records.count_bytes(is_mirrored, changes);
+    const uint64_t max_bytes = is_mirrored ? max_mirrored_record_bytes : max_on_demand_record_bytes;
+    if (record_bytes > max_bytes) {
+      return make_input_error("the {} tables would have record_bytes={}, expected at most {}",
+                              is_mirrored ? "mirrored" : "on-demand", record_bytes, max_bytes);
+    }
   }
   return {};
 }
@@ -124,6 +151,7 @@ StatusOr<TransactionPlan> plan_transaction(const ReservationTable& table,
   }
   const std::set<VolumeId> removals(transaction.removals.begin(), transaction.removals.end());
   RETURN_IF_ERROR(check_table_size(table, transaction, removals));
+  RETURN_IF_ERROR(check_records(table, transaction));
   TransactionPlan plan;
   for (const auto& [volume_id, reservation] : transaction.updates) {
     RETURN_IF_ERROR(plan_update(table, volume_id, reservation, plan));

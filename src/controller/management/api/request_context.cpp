@@ -19,12 +19,12 @@ constexpr size_t max_json_body_bytes = 128 * kib;
 
 // A repeated request still commits, with no edit: its reply too must wait until the partner has
 // applied the change (safety rule 10).
-ConfigMutation guard_mutation(ConfigMutation mutation, std::optional<uint64_t> request_id,
-                              TimePoint deadline, std::string token_hash,
-                              wire::AuditEntry audit_entry) {
+ArrayMutation guard_mutation(ArrayMutation mutation, std::optional<uint64_t> request_id,
+                             TimePoint deadline, std::string token_hash,
+                             wire::AuditEntry audit_entry) {
   return [mutation = std::move(mutation), request_id, deadline, token_hash = std::move(token_hash),
-          audit_entry = std::move(audit_entry)](const ArrayView& view,
-                                                wire::ArrayConfig& config) mutable -> Status {
+          audit_entry = std::move(audit_entry)](const ArrayView& view, wire::ArrayConfig& config,
+                                                RecordEditor& records) mutable -> Status {
     if (request_id && is_request_applied(config, *request_id)) {
       return {};
     }
@@ -34,7 +34,7 @@ ConfigMutation guard_mutation(ConfigMutation mutation, std::optional<uint64_t> r
     }
     // The compare-and-swap orders this change with the token's revocation.
     RETURN_IF_ERROR(find_token(config.access(), token_hash).status());
-    RETURN_IF_ERROR(mutation(view, config));
+    RETURN_IF_ERROR(mutation(view, config, records));
     append_audit_entry(config, audit_entry);
     if (request_id) {
       record_request(config, *request_id);
@@ -109,7 +109,16 @@ StatusOr<ArrayView> RequestContext::get_view() {
   return view;
 }
 
-Status RequestContext::update_config(ConfigMutation mutation) {
+StatusOr<RecordPage> RequestContext::read_records(RecordTable table, RecordRange range) {
+  using Result = StatusOr<RecordPage>;
+  return call_control_plane<Result>(
+      [table, range = std::move(range)](ControlPlane& control_plane,
+                                        Callback<void(Result)> on_done) {
+        control_plane.read_records(table, range, std::move(on_done));
+      });
+}
+
+Status RequestContext::update_array(ArrayMutation mutation) {
   wire::AuditEntry audit_entry;
   audit_entry.set_unix_time_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
   audit_entry.set_token_name(token_.name());
@@ -121,7 +130,7 @@ Status RequestContext::update_config(ConfigMutation mutation) {
                  mutation = guard_mutation(std::move(mutation), compute_request_id(), deadline,
                                            token_.sha256(), std::move(audit_entry))](
                     Callback<void(Status)> on_done) mutable {
-        control_plane->update_config(std::move(mutation), std::move(on_done));
+        control_plane->update_array(std::move(mutation), std::move(on_done));
       });
   is_change_applied_ = status.ok();
   return status;

@@ -49,12 +49,17 @@ class RequestContext {
   Status confirm_token();
 
   StatusOr<ArrayView> get_view();
+  // See ControlPlane::read_records.
+  StatusOr<RecordPage> read_records(RecordTable table, RecordRange range);
   // Returns the generation of the last view, unless that view may be outdated.
   std::optional<uint64_t> get_current_generation() const { return current_generation_; }
 
   // Applies `mutation`, unless an earlier request with the same ID and contents has been applied.
   // Call read_fields first. `mutation` must own what it uses: see ControlBridge::Operation.
-  Status update_config(ConfigMutation mutation);
+  Status update_array(ArrayMutation mutation);
+  Status update_config(ConfigMutation mutation) {
+    return update_array(to_array_mutation(std::move(mutation)));
+  }
   // As update_config. Without the field "force", `mutation` must neither affect a connected host,
   // nor reuse a LUN or an NSID for which a host may have queued writes.
   Status update_host_access(const RequestFields& fields, ConfigMutation mutation);

@@ -269,6 +269,22 @@ StatusOr<ReservationTable> EnclosureTest::commit_transaction(
   return result;
 }
 
+Status EnclosureTest::commit_records(RecordChanges changes) {
+  ReservationTransaction transaction{
+      .expected_generation = read_records(first_on_demand_table, {.max_count = 0}).generation,
+      .record_changes = std::move(changes)};
+  return await_reply<TableUpdate>([&](auto on_reply) {
+           tool_->commit_changes(std::move(transaction), std::move(on_reply));
+         })
+      .status();
+}
+
+RecordPage EnclosureTest::read_records(RecordTable table, const RecordRange& range) {
+  return await_reply<RecordPage>(
+             [&](auto on_reply) { tool_->read_records(table, range, std::move(on_reply)); })
+      .value();
+}
+
 void EnclosureTest::set_write_rate(uint64_t bytes_per_second) {
   std::optional<Status> result;
   tool_->set_write_rate(bytes_per_second, [&](const Status& status) { result = status; });

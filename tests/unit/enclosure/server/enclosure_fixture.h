@@ -98,6 +98,12 @@ class EnclosureTest : public ::testing::Test {
     wait_until([&] { return reply->has_value(); });
     return **reply;
   }
+  template <typename T, typename Start>
+  StatusOr<T> await_reply(Start start) {
+    const auto reply = std::make_shared<std::optional<StatusOr<T>>>();
+    start([reply](StatusOr<T> result) { *reply = std::move(result); });
+    return wait_for_reply(reply);
+  }
   // Makes several round trips through every reactor. A reply that is still missing afterwards is
   // waiting for storage or a timer.
   void cycle_reactors();
@@ -109,6 +115,8 @@ class EnclosureTest : public ::testing::Test {
   ReservationTable read_table();
   StatusOr<ReservationTable> commit_transaction(std::map<VolumeId, Reservation> updates,
                                                 std::vector<VolumeId> removals = {});
+  Status commit_records(RecordChanges changes);
+  RecordPage read_records(RecordTable table, const RecordRange& range = {});
   void set_write_rate(uint64_t bytes_per_second);
   Status set_format_level(uint32_t format_level);
   // Gives volume 1 to slot b with epoch 2.

@@ -42,6 +42,7 @@ inline ArrayView build_healthy_view(const wire::ArrayConfig& config, uint64_t ge
 // The state behind two control planes. The test's thread may use the atomic members.
 struct FakeArray {
   wire::ArrayConfig config;
+  RecordSet records;
   std::atomic<uint64_t> generation = 1;
   std::array<std::atomic<bool>, 2> is_isolated{};
   // The next change is stored, and then its controller is isolated before it learns the outcome.
@@ -58,11 +59,12 @@ class FakeControlPlane final : public ControlPlane {
   ArrayView get_view() const override {
     ArrayView view = build_healthy_view(array_.config, array_.generation);
     view.local_slot = slot_;
+    view.records = std::make_shared<RecordSet>(array_.records);
     view.enclosure_reachable = !array_.is_isolated[to_index(slot_)];
     return view;
   }
 
-  void update_config(ConfigMutation mutation, Callback<void(Status)> on_done) override {
+  void update_array(ArrayMutation mutation, Callback<void(Status)> on_done) override {
     if (array_.holds_changes) {
       ++array_.held_change_count;
       array_.held_change_count.notify_all();
@@ -76,12 +78,15 @@ class FakeControlPlane final : public ControlPlane {
   void add_observer(Callback<void()>) override {}
 
  private:
-  Status apply_mutation(ConfigMutation& mutation) {
+  Status apply_mutation(ArrayMutation& mutation) {
     if (array_.is_isolated[to_index(slot_)]) {
       return absl::UnavailableError("the enclosure is unreachable");
     }
     wire::ArrayConfig config = array_.config;
-    RETURN_IF_ERROR(mutation(get_view(), config));
+    const ArrayView view = get_view();
+    RecordEditor records(*view.records);
+    RETURN_IF_ERROR(mutation(view, config, records));
+    array_.records.apply_changes(records.get_changes());
     array_.config = config;
     ++array_.generation;
     if (array_.loses_next_outcome.exchange(false)) {

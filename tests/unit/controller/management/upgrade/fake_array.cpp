@@ -31,16 +31,17 @@ class FakeArray::FakeControlPlane : public ControlPlane {
     return array_.make_view(slot_);
   }
 
-  void update_config(ConfigMutation mutation, Callback<void(Status)> on_done) override {
+  void update_array(ArrayMutation mutation, Callback<void(Status)> on_done) override {
     const ArrayView view = get_view();
     auto config = std::make_shared<wire::ArrayConfig>(*view.config);
+    RecordEditor records(*view.records);
     const Status status = array_.is_serving(slot_)
-                              ? mutation(view, *config)
+                              ? mutation(view, *config, records)
                               : make_error(StatusCode::kUnavailable, "unknown format level");
     reactor_.post([this, generation = view.generation, config, status,
                    mutation = std::move(mutation), on_done = std::move(on_done)]() mutable {
       if (status.ok() && generation != array_.generation_) {
-        update_config(std::move(mutation), std::move(on_done));
+        update_array(std::move(mutation), std::move(on_done));
         return;
       }
       if (status.ok()) {
