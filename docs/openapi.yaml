@@ -205,17 +205,60 @@ paths:
       summary: Get a volume
       responses: *volume_responses
     delete:
-      summary: Delete a volume and its data
+      summary: Delete a volume and its snapshots
+      description: >-
+        A volume in the store can be undeleted until `expiry_time`. `now` erases it instead, or the
+        deleted volume with that name or UUID if there is no other.
       parameters:
         - *key
+        - {name: now, in: query, schema: {type: boolean}}
         - {name: force, in: query, schema: {type: boolean}, example: true}
       responses: &deletion_responses
         "200":
           description: The object no longer exists.
           content:
             application/json:
-              schema: {type: object, properties: {name: {type: string}, deleted: {const: true}}}
+              schema:
+                type: object
+                properties:
+                  name: {type: string}
+                  deleted: {const: true}
+                  expiry_time: {type: string, x-optional: true}
         default: *error
+  /v1/deleted-volumes:
+    get:
+      summary: List the volumes that can be undeleted, oldest first
+      responses:
+        "200":
+          description: All deleted volumes.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  volumes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        uuid: {type: string}
+                        nsid: {type: integer}
+                        size_bytes: {type: integer}
+                        snapshot_count: {type: integer}
+                        deletion_time: {type: string}
+                        expiry_time: {type: string}
+        default: *error
+  /v1/deleted-volumes/{volume}/undelete:
+    post:
+      summary: Bring back the deleted volume with this UUID, or the last one with this name
+      parameters: [*volume, *key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {name: {type: string, description: Its new name.}}}
+      x-example-status: 404
+      responses: *volume_responses
   /v1/volumes/{volume}/resize:
     post:
       summary: Grow a volume
@@ -987,6 +1030,8 @@ components:
         uuid: {type: string}
         size_bytes: {type: integer}
         block_bytes: {enum: [512, 4096]}
+        read_only: {type: boolean, description: A read-only clone.}
+        snapshot_count: {type: integer}
         max_iops: {type: integer, description: 0 means no limit.}
         max_bytes_per_second: {type: integer, description: 0 means no limit.}
         owner: &optional_slot {enum: [a, b, null]}

@@ -21,7 +21,7 @@ class Operator:
         self.heading = ""
         lab.create(**OPTIONS, **options)
         lab.wait_until_balanced()
-        lab.run_command("volume", "delete", "vol1")
+        lab.run_command("volume", "delete", "vol1", "--now")
         lab.run_command("volume", "create", "ledger", "--size", "128MiB")
         self.histories = [lab.run_job("fill", "rw=write bs=128k")]
         lab.wait_until_writes_are_destaged(128 * 8)

@@ -114,7 +114,7 @@ def test_accepted_old_store_revives_no_volume_whose_extents_were_reused(lab):
     store_path = next(lab.directory.rglob("reservations.mdb"))
     old_store = store_path.read_bytes()
     lab.start()
-    lab.run_command("volume", "delete", "deleted", "--force")
+    lab.run_command("volume", "delete", "deleted", "--force", "--now")
     lab.run_command("volume", "create", "successor", "--size=1MiB")
     lab.stop()
 

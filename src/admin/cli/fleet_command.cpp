@@ -166,7 +166,7 @@ void print_plan(const fleet::Rollout& rollout) {
   for (const Json& wave : plan.at("waves")) {
     fmt::print("wave {}, {} array(s), about {}: {}\n", format_member(wave, "wave"),
                wave.at("arrays").size(),
-               fleet::format_duration(wave.at("estimated_seconds").get<int64_t>() * 1s),
+               format_duration(wave.at("estimated_seconds").get<int64_t>() * 1s),
                format_member(wave, "arrays"));
   }
   for (const Json& array : plan.at("other_arrays")) {
@@ -178,7 +178,7 @@ void print_plan(const fleet::Rollout& rollout) {
   const Duration duration = rollout.estimate_remaining_duration();
   const std::optional<fleet::Time>& deadline = rollout.get_options().deadline;
   fmt::print("{}; estimated duration: {}{}\n", fleet::summarize_states(rollout),
-             fleet::format_duration(duration),
+             format_duration(duration),
              deadline && fleet::get_time() + duration > *deadline ? ", past the deadline" : "");
 }
 
@@ -217,7 +217,7 @@ Status print_report(const fleet::Report& report, const std::string& path_prefix,
       fmt::print("firmware changed: {}\n", changes);
     }
     fmt::print("{0} {1} after {2}\nreport: {3}.json, {3}.html\n", operation, report.outcome,
-               fleet::format_duration(report.end_time - report.start_time), path_prefix);
+               format_duration(report.end_time - report.start_time), path_prefix);
   }
   if (report.outcome == "complete") {
     return {};

@@ -91,9 +91,29 @@ void add_create_command(const Command& parent) {
   });
 }
 
-Status list_volumes(ArraySession& session) {
-  return session.print_result(session.client.get_document("/v1/volumes"),
-                              [](const Json& list) { return format_volumes(list.at("volumes")); });
+std::string format_deleted_volumes(const Json& list) {
+  TextTable table{{"NAME", "UUID", "SIZE", "SNAPSHOTS", "DELETED", "EXPIRES"}};
+  for (const Json& volume : list.at("volumes")) {
+    table.push_back({format_member(volume, "name"), format_member(volume, "uuid"),
+                     format_size_member(volume, "size_bytes"),
+                     format_member(volume, "snapshot_count"),
+                     format_member(volume, "deletion_time"), format_member(volume, "expiry_time")});
+  }
+  return format_table(table);
+}
+
+void add_list_command(const Command& parent) {
+  const Command command = parent.add_subcommand("list", "List the volumes");
+  const bool& lists_deleted = command.add_flag("--deleted", "Those that can be undeleted instead");
+  set_array_action(command, [&](ArraySession& session) {
+    if (lists_deleted) {
+      return session.print_result(session.client.get_document("/v1/deleted-volumes"),
+                                  format_deleted_volumes);
+    }
+    return session.print_result(session.client.get_document("/v1/volumes"), [](const Json& list) {
+      return format_volumes(list.at("volumes"));
+    });
+  });
 }
 
 void add_resize_command(const Command& parent) {
@@ -240,16 +260,49 @@ void add_lost_blocks_command(const Command& parent) {
   });
 }
 
+std::string format_deletion(const Json& deletion) {
+  const std::string name = format_member(deletion, "name");
+  return deletion.contains("expiry_time")
+             ? fmt::format(
+                   "Deleted volume {0}. Until {1}, 'dyad volume undelete {0}' brings it "
+                   "back.\n",
+                   name, format_member(deletion, "expiry_time"))
+             : fmt::format("Deleted volume {}.\n", name);
+}
+
 void add_delete_command(const Command& parent) {
-  const Command command = parent.add_subcommand("delete", "Delete a volume and its data");
+  const Command command = parent.add_subcommand(
+      "delete", "Delete a volume and its snapshots; at format level 4, keep them for 24 hours");
   const std::string& name = command.add_argument("NAME", "The volume");
   const bool& force =
       command.add_flag("--force", "Delete it even if a host maps it by name or is connected to it");
+  const bool& should_erase = command.add_flag(
+      "--now", "Erase it for good. If no volume has that name or UUID, erase the deleted one");
   set_array_action(command, [&](ArraySession& session) -> Status {
-    ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
-    return session.print_result(
-        session.client.send_change("DELETE", fmt::format("{}?force={}", path, force)),
-        [&](const Json&) { return fmt::format("Deleted volume {}.\n", name); });
+    ASSIGN_OR_RETURN(std::string path, get_volume_path(name));
+    path += fmt::format("?force={}", force);
+    StatusOr<Json> reply =
+        session.client.send_change("DELETE", should_erase ? path + "&now=true" : path);
+    // Firmware 1.3.0 always erases at once.
+    if (get_message(reply.status()).ends_with("unknown field 'now'")) {
+      reply = session.client.send_change("DELETE", path);
+    }
+    return session.print_result(reply, format_deletion);
+  });
+}
+
+void add_undelete_command(const Command& parent) {
+  const Command command = parent.add_subcommand(
+      "undelete", "Bring a deleted volume back, with its identity and snapshots, but unmapped");
+  const std::string& name =
+      command.add_argument("NAME", "Its UUID, or its name for the last one that was deleted");
+  const std::string& new_name = command.add_option("--as", "Its new name");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    RETURN_IF_ERROR(validate_name("volume", name));
+    ASSIGN_OR_RETURN(const Json volume,
+                     session.post_change(fmt::format("/v1/deleted-volumes/{}/undelete", name),
+                                         {{"name", new_name.empty() ? Json() : Json(new_name)}}));
+    return wait_for_volume(session, volume.at("name"), is_served);
   });
 }
 
@@ -258,13 +311,14 @@ void add_delete_command(const Command& parent) {
 void add_volume_commands(const Command& program) {
   const Command parent = program.add_subcommand("volume", "Create, list and change volumes");
   add_create_command(parent);
-  set_array_action(parent.add_subcommand("list", "List the volumes"), list_volumes);
+  add_list_command(parent);
   add_resize_command(parent);
   add_move_command(parent);
   add_limit_command(parent);
   add_reservations_command(parent);
   add_lost_blocks_command(parent);
   add_delete_command(parent);
+  add_undelete_command(parent);
   add_recover_command(parent);
 }
 

@@ -1,9 +1,8 @@
 #include "admin/drive_repair/forgotten_deletions.h"
 
 #include "admin/drive_repair/system_volume.h"
-#include "common/base/check.h"
 #include "common/base/log.h"
-#include "common/config/volume_edits.h"
+#include "common/config/volume_deletion.h"
 #include "enclosure/server/deleted_volumes.h"
 
 namespace dyad::drive_repair {
@@ -16,14 +15,14 @@ std::vector<VolumeId> apply_deletions(const enclosure::Drives& drives, Reservati
   std::vector<VolumeId> removed_ids;
   for (const enclosure::DeletionRecord& record : load_deletion_records(drives)) {
     config->set_last_volume_id(std::max(config->last_volume_id(), record.last_deleted_id));
-    for (int index = config->volumes_size() - 1; index >= 0; --index) {
-      if (const wire::VolumeConfig volume = config->volumes(index);
-          record.is_deleted(volume.id())) {
+    const wire::ArrayConfig old_config = *config;
+    for (const wire::VolumeConfig* volume : list_stored_volumes(old_config)) {
+      if (record.is_deleted(volume->id())) {
         log_warning("removing volume '{}', which was deleted after this copy of the store was made",
-                    volume.name());
-        CHECK(delete_volume(*config, volume.name(), /*force=*/true).ok());
-        table.reservations.erase(volume.id());
-        removed_ids.push_back(volume.id());
+                    volume->name());
+        erase_volume(*config, volume->id());
+        table.reservations.erase(volume->id());
+        removed_ids.push_back(volume->id());
       }
     }
   }

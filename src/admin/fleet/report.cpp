@@ -84,10 +84,6 @@ std::string format_time(Time time) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromChrono(time), absl::UTCTimeZone());
 }
 
-std::string format_duration(Duration duration) {
-  return duration < 1s ? "0s" : absl::FormatDuration(absl::Seconds(duration / 1s));
-}
-
 std::string summarize_states(const Rollout& rollout) {
   std::map<ArrayState, size_t> counts;
   for (const ArrayTask& task : rollout.get_tasks()) {

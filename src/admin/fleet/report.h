@@ -26,7 +26,6 @@ struct Report {
 
 // Return texts like "2030-01-31T22:00:00Z" and "1h20m5s".
 std::string format_time(Time time);
-std::string format_duration(Duration duration);
 // Returns a text like "3 done, 1 unreachable".
 std::string summarize_states(const Rollout& rollout);
 // Returns a text like "3 from 1.2.0 to 1.3.0", or an empty one if no array changed its version.

@@ -5,6 +5,8 @@
 #include <list>
 #include <thread>
 
+#include "common/base/units.h"
+
 namespace dyad::fleet {
 namespace {
 

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "common/config/store_config.h"
+
 namespace dyad::install {
 namespace {
 
@@ -49,12 +51,12 @@ Status verify_cache_contents(const CacheFile& file, const wire::ArrayConfig* con
   if (config == nullptr) {
     return {};
   }
-  for (const wire::VolumeConfig& volume : config->volumes()) {
-    const VolumeEntry& entry = entries[volume.id()];
-    const uint32_t record_count = record_counts[volume.id()];
+  for (const wire::VolumeConfig* volume : list_stored_volumes(*config)) {
+    const VolumeEntry& entry = entries[volume->id()];
+    const uint32_t record_count = record_counts[volume->id()];
     if (!entry.is_damaged && record_count - entry.record_count > (entry.is_changing ? 1U : 0U)) {
       return make_error(StatusCode::kDataLoss, "it has {} records of volume '{}', expected {}",
-                        record_count, volume.name(), entry.record_count);
+                        record_count, volume->name(), entry.record_count);
     }
   }
   return {};

@@ -1,6 +1,7 @@
 #include "common/base/units.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 
 #include <array>
@@ -54,6 +55,11 @@ std::string format_size(uint64_t byte_count) {
 StatusOr<Duration> parse_duration(std::string_view text) {
   std::string normalized = normalize_text(text);
   std::erase(normalized, ' ');
+  if (uint32_t day_count = 0;
+      normalized.find('d') != std::string::npos &&
+      absl::SimpleAtoi(normalized.substr(0, normalized.find('d')), &day_count)) {
+    normalized.replace(0, normalized.find('d') + 1, fmt::format("{}h", uint64_t{day_count} * 24));
+  }
   absl::Duration duration;
   if (!absl::ParseDuration(normalized, &duration) || duration < absl::ZeroDuration() ||
       duration > absl::Hours(24 * 365)) {
@@ -61,6 +67,15 @@ StatusOr<Duration> parse_duration(std::string_view text) {
         "invalid duration '{}': expected a value such as 250ms, 5s or 10m, up to one year", text);
   }
   return absl::ToChronoNanoseconds(duration);
+}
+
+std::string format_duration(Duration duration) {
+  const absl::Duration rest = absl::Seconds(std::max(duration, Duration()) % 24h / 1s);
+  if (duration < 24h) {
+    return duration < 1s ? "0s" : absl::FormatDuration(rest);
+  }
+  return fmt::format("{}d{}", duration / 24h,
+                     rest == absl::ZeroDuration() ? "" : absl::FormatDuration(rest));
 }
 
 }  // namespace dyad

@@ -16,7 +16,10 @@ StatusOr<uint64_t> parse_size(std::string_view text);
 // Formats with a binary suffix, such as "1.5 GiB".
 std::string format_size(uint64_t byte_count);
 
-// Parses "250ms", "1.5s", "10m" or "1h30m".
+// Parses "250ms", "1.5s", "10m", "1h30m" or "7d".
 StatusOr<Duration> parse_duration(std::string_view text);
+
+// Formats whole seconds, such as "45s" or "6d23h30m".
+std::string format_duration(Duration duration);
 
 }  // namespace dyad

@@ -7,6 +7,7 @@
 #include "common/config/luns.h"
 #include "common/config/names.h"
 #include "common/config/port_edits.h"
+#include "common/config/schedule_edits.h"
 #include "common/config/store_config.h"
 #include "common/config/volume_edits.h"
 #include "common/format/journal_pool_layout.h"
@@ -145,10 +146,12 @@ class ConfigValidator {
     for (const uint32_t nsid : config_.released_nsids()) {
       RETURN_IF_ERROR(add_context("released_nsids", add_nsid(nsid)));
     }
+    RETURN_IF_ERROR(add_context("deleted_volumes", validate_deleted_volumes()));
     for (const wire::HostConfig& host : config_.hosts()) {
       RETURN_IF_ERROR(add_context("host " + host.name(), add_host(host)));
     }
     RETURN_IF_ERROR(validate_lun_histories(config_));
+    RETURN_IF_ERROR(add_context("schedules", validate_schedules(config_)));
     RETURN_IF_ERROR(add_context("journal_pool", validate_journal_pool(config_, drive_bytes_)));
     return check_extents_disjoint(config_);
   }
@@ -160,10 +163,27 @@ class ConfigValidator {
   }
 
   Status add_volume(const wire::VolumeConfig& volume) {
-    RETURN_IF_ERROR(check_range("id", volume.id(), 1, config_.last_volume_id()));
     RETURN_IF_ERROR(insert_unique("id", volume.id(), volume_ids_));
     RETURN_IF_ERROR(add_nsid(volume.nsid()));
     RETURN_IF_ERROR(insert_unique("name", volume.name(), volume_names_));
+    return is_deleted(volume) ? make_input_error("it has a deletion") : validate_volume(volume);
+  }
+
+  Status validate_deleted_volumes() const {
+    std::set<VolumeId> volume_ids = volume_ids_;
+    std::set<uint32_t> free_nsids(config_.released_nsids().begin(), config_.released_nsids().end());
+    for (const wire::VolumeConfig& volume : config_.store().deleted_volumes()) {
+      RETURN_IF_ERROR(insert_unique("id", volume.id(), volume_ids));
+      if (!is_deleted(volume) || !is_in_store(volume) || free_nsids.erase(volume.nsid()) == 0) {
+        return make_input_error("id={} lacks a deletion, a family or a released NSID", volume.id());
+      }
+      RETURN_IF_ERROR(validate_volume(volume));
+    }
+    return {};
+  }
+
+  Status validate_volume(const wire::VolumeConfig& volume) const {
+    RETURN_IF_ERROR(check_range("id", volume.id(), 1, config_.last_volume_id()));
     RETURN_IF_ERROR(check_range("uuid_length", volume.uuid().size(), uuid_bytes, uuid_bytes));
     RETURN_IF_ERROR(check_range("preferred_slot", volume.preferred_slot(), 0, 1));
     RETURN_IF_ERROR(decode_host_reservations(view_bytes(volume.host_reservations())).status());

@@ -14,8 +14,6 @@ namespace {
 
 using LunSet = std::bitset<max_volume_count>;
 
-// A LUN that one of this many latest changes has released is less safe than one above 255.
-constexpr uint64_t recent_release_count = 64;
 constexpr int max_lun_history_count = 2 * max_host_count;
 
 const wire::LunHistory& get_lun_history(const wire::ArrayConfig& config, const std::string& iqn) {
@@ -205,18 +203,20 @@ Status check_no_lun_reuse(const wire::ArrayConfig& before, const wire::ArrayConf
   return {};
 }
 
-// NSIDs are reused in the order of their release, so the list's size is the first one's age.
+// A recently released NSID is reused only if the list has no other.
 Status check_no_nsid_reuse(const wire::ArrayConfig& before, const wire::ArrayConfig& after) {
   const auto& nsids = before.released_nsids();
   const auto has_nqn = [](const wire::HostConfig& host) { return !host.nqn().empty(); };
+  // An undeleted volume takes its own NSID back.
   if (after.released_nsids_size() < nsids.size() &&
+      after.last_volume_id() > before.last_volume_id() &&
       std::cmp_less_equal(nsids.size(), recent_release_count) &&
       std::ranges::any_of(after.hosts(), has_nqn)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "every free NSID belonged to a recently deleted volume, whose queued writes "
                       "would overwrite the new one: check that no host has a device for NSID {}, "
                       "then use --force",
-                      nsids[0]);
+                      after.volumes().rbegin()->nsid());
   }
   return {};
 }

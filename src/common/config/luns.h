@@ -17,6 +17,9 @@
 namespace dyad {
 
 constexpr uint32_t portable_lun_count = 256;
+// A host may still have queued writes for an address that one of this many latest changes has
+// released. Such a LUN is less safe than one above 255.
+constexpr uint64_t recent_release_count = 64;
 
 inline uint32_t get_default_lun(const wire::VolumeConfig& volume) { return volume.nsid() - 1; }
 

@@ -128,6 +128,14 @@ Status validate_families(const wire::ArrayConfig& config) {
 
 }  // namespace
 
+std::vector<const wire::VolumeConfig*> list_stored_volumes(const wire::ArrayConfig& config) {
+  std::vector<const wire::VolumeConfig*> volumes(config.volumes().pointer_begin(),
+                                                 config.volumes().pointer_end());
+  const auto& deleted_volumes = config.store().deleted_volumes();
+  volumes.insert(volumes.end(), deleted_volumes.pointer_begin(), deleted_volumes.pointer_end());
+  return volumes;
+}
+
 StoreGeometry get_store_geometry(const wire::StoreConfig& store) {
   const wire::StoreGeometryConfig& geometry = store.geometry();
   return {.unit_bytes = geometry.unit_bytes(),

@@ -24,6 +24,13 @@ inline bool is_in_store(const wire::VolumeConfig& volume) {
   return volume.layout() == wire::VolumeConfig::STORE;
 }
 
+inline bool is_deleted(const wire::VolumeConfig& volume) { return volume.has_deletion(); }
+// Returns the volumes that have reservations: config.volumes(), then the deleted ones.
+std::vector<const wire::VolumeConfig*> list_stored_volumes(const wire::ArrayConfig& config);
+inline int count_stored_volumes(const wire::ArrayConfig& config) {
+  return config.volumes_size() + config.store().deleted_volumes_size();
+}
+
 StoreGeometry get_store_geometry(const wire::StoreConfig& store);
 uint32_t count_devices(const wire::StoreConfig& store);
 

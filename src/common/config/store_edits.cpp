@@ -229,8 +229,8 @@ void remove_unused_families(wire::ArrayConfig& config) {
     return;
   }
   std::set<uint32_t> used_ids;
-  for (const wire::VolumeConfig& volume : config.volumes()) {
-    used_ids.insert(volume.family_id());
+  for (const wire::VolumeConfig* volume : list_stored_volumes(config)) {
+    used_ids.insert(volume->family_id());
   }
   auto& families = *config.mutable_store()->mutable_families();
   const auto is_unused = [&](const wire::FamilyConfig& family) {
@@ -250,9 +250,12 @@ void move_partition(wire::ArrayConfig& config, PartitionId id, Slot preferred_sl
   config.mutable_store()
       ->mutable_partitions(static_cast<int>(id - first_partition_id))
       ->set_preferred_slot(slot_index);
-  for (wire::VolumeConfig& volume : *config.mutable_volumes()) {
-    if (is_in_store(volume) && get_partition_id(config, volume) == id) {
-      volume.set_preferred_slot(slot_index);
+  for (auto* volumes :
+       {config.mutable_volumes(), config.mutable_store()->mutable_deleted_volumes()}) {
+    for (wire::VolumeConfig& volume : *volumes) {
+      if (is_in_store(volume) && get_partition_id(config, volume) == id) {
+        volume.set_preferred_slot(slot_index);
+      }
     }
   }
 }

@@ -35,7 +35,7 @@ using PartitionLoads = std::map<PartitionId, PartitionLoad>;
 // it.
 Status add_family(wire::ArrayConfig& config, wire::VolumeConfig& volume, std::optional<Slot> slot,
                   const PartitionLoads& loads, RandomSource fill_random);
-// Removes each family that has no volume, with its key.
+// Removes each family that has no volume, not even a deleted one, with its key.
 void remove_unused_families(wire::ArrayConfig& config);
 
 // Also sets the preferred slot of the partition's volumes.

@@ -6,6 +6,7 @@
 #include "common/base/units.h"
 #include "common/config/luns.h"
 #include "common/config/names.h"
+#include "common/config/volume_deletion.h"
 #include "common/format/features.h"
 #include "common/format/journal_pool_layout.h"
 #include "common/format/metadata_layout.h"
@@ -106,7 +107,7 @@ Status allocate_extents(const wire::ArrayConfig& config, uint64_t drive_bytes,
 }
 
 // A host that missed a deletion could take a new volume with the same NSID for the old one. So this
-// returns an NSID that was never used or, if there is none, the one that was released first.
+// returns an NSID that was never used, if there is one.
 uint32_t allocate_nsid(wire::ArrayConfig& config) {
   std::bitset<max_volume_count + 1> used_nsids;
   for (const wire::VolumeConfig& volume : config.volumes()) {
@@ -120,9 +121,7 @@ uint32_t allocate_nsid(wire::ArrayConfig& config) {
       return nsid;
     }
   }
-  const uint32_t nsid = config.released_nsids(0);
-  config.mutable_released_nsids()->erase(config.released_nsids().begin());
-  return nsid;
+  return reclaim_nsid(config);
 }
 
 Slot choose_preferred_slot(const wire::ArrayConfig& config) {
@@ -131,33 +130,6 @@ Slot choose_preferred_slot(const wire::ArrayConfig& config) {
     ++volume_counts.at(volume.preferred_slot());
   }
   return volume_counts[0] <= volume_counts[1] ? Slot::a : Slot::b;
-}
-
-Status check_new_volume(const wire::ArrayConfig& config, const VolumeSpec& spec) {
-  RETURN_IF_ERROR(validate_name("volume", spec.name));
-  RETURN_IF_ERROR(validate_volume_size(spec.size_bytes, spec.block_bytes));
-  if (find_volume_index(config, spec.name).ok()) {
-    return make_error(StatusCode::kAlreadyExists, "volume '{}' already exists", spec.name);
-  }
-  if (std::cmp_greater_equal(config.volumes_size(), max_volume_count)) {
-    return make_error(StatusCode::kResourceExhausted, "the array is at its limit of {} volumes",
-                      max_volume_count);
-  }
-  if (config.last_volume_id() >= max_new_volume_id) {
-    return make_error(StatusCode::kResourceExhausted, "the array has used every volume ID");
-  }
-  return {};
-}
-
-void assign_luns_of_last_volume(wire::ArrayConfig& config) {
-  const wire::VolumeConfig& volume = *config.volumes().rbegin();
-  for (wire::HostConfig& host : *config.mutable_hosts()) {
-    if (host.maps_all_volumes() && may_need_other_lun(config, host, volume)) {
-      std::map<VolumeId, uint32_t> previous_luns = list_luns(config, host);
-      previous_luns.erase(volume.id());
-      assign_luns(config, previous_luns, host);
-    }
-  }
 }
 
 Status check_rate_limit(std::string_view unit, uint64_t value, uint64_t min, uint64_t max) {
@@ -249,9 +221,49 @@ Status validate_volume_size(uint64_t size_bytes, uint64_t block_bytes) {
   return {};
 }
 
+Status check_volume_name_free(const wire::ArrayConfig& config, std::string_view name) {
+  RETURN_IF_ERROR(validate_name("volume", name));
+  return find_volume_index(config, name).ok()
+             ? make_error(StatusCode::kAlreadyExists, "volume '{}' already exists", name)
+             : Status();
+}
+
+Status check_new_volume(const wire::ArrayConfig& config, std::string_view name,
+                        uint64_t size_bytes) {
+  RETURN_IF_ERROR(check_volume_name_free(config, name));
+  if (std::cmp_greater_equal(config.volumes_size(), max_volume_count)) {
+    return make_error(StatusCode::kResourceExhausted, "the array is at its limit of {} volumes",
+                      max_volume_count);
+  }
+  if (config.last_volume_id() >= max_new_volume_id) {
+    return make_error(StatusCode::kResourceExhausted, "the array has used every volume ID");
+  }
+  return check_capacity(config, sum_volume_bytes(config) + size_bytes);
+}
+
+void append_volume(wire::ArrayConfig& config, wire::VolumeConfig volume) {
+  config.set_last_volume_id(volume.id());
+  // The volume keeps its family while a deleted one makes room.
+  wire::VolumeConfig& added = *config.add_volumes() = std::move(volume);
+  added.set_nsid(allocate_nsid(config));
+  assign_new_volume_luns(config, added);
+}
+
+void assign_new_volume_luns(wire::ArrayConfig& config, const wire::VolumeConfig& volume) {
+  for (wire::HostConfig& host : *config.mutable_hosts()) {
+    if (host.maps_all_volumes() && may_need_other_lun(config, host, volume)) {
+      std::map<VolumeId, uint32_t> previous_luns = list_luns(config, host);
+      previous_luns.erase(volume.id());
+      assign_luns(config, previous_luns, host);
+    }
+  }
+}
+
 Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const VolumeSpec& spec,
                      RandomSource fill_random) {
-  RETURN_IF_ERROR(check_new_volume(config, spec));
+  RETURN_IF_ERROR(validate_name("volume", spec.name));
+  RETURN_IF_ERROR(validate_volume_size(spec.size_bytes, spec.block_bytes));
+  RETURN_IF_ERROR(check_new_volume(config, spec.name, round_up(spec.size_bytes, spec.block_bytes)));
   wire::VolumeConfig volume;
   volume.set_id(config.last_volume_id() + 1);
   volume.set_name(spec.name);
@@ -262,15 +274,10 @@ Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const Volu
       static_cast<uint32_t>(spec.preferred_slot.value_or(choose_preferred_slot(config))));
   volume.set_journal_record_capacity(
       spec.journal_record_capacity.value_or(choose_journal_record_capacity(config.cache_bytes())));
-  RETURN_IF_ERROR(check_capacity(config, sum_volume_bytes(config) + volume.size_bytes()));
   RETURN_IF_ERROR(config.has_store() ? add_family(config, volume, spec.preferred_slot,
                                                   spec.partition_loads, fill_random)
                                      : allocate_extents(config, drive_bytes, volume));
-
-  volume.set_nsid(allocate_nsid(config));
-  config.set_last_volume_id(volume.id());
-  *config.add_volumes() = std::move(volume);
-  assign_luns_of_last_volume(config);
+  append_volume(config, std::move(volume));
   return {};
 }
 
@@ -394,29 +401,6 @@ Status clear_volume_reservations(wire::ArrayConfig& config, std::string_view nam
   HostReservations state = get_host_reservations(config.volumes(index));
   clear_host_reservations(state);
   config.mutable_volumes(index)->set_host_reservations(encode_host_reservations(state));
-  return {};
-}
-
-Status delete_volume(wire::ArrayConfig& config, std::string_view name, bool force) {
-  ASSIGN_OR_RETURN(const int index, find_volume_index(config, name));
-  const wire::VolumeConfig& volume = config.volumes(index);
-  for (const wire::HostConfig& host : config.hosts()) {
-    if (!force && !host.maps_all_volumes() && is_volume_mapped(host, volume.id())) {
-      return make_error(StatusCode::kFailedPrecondition,
-                        "volume '{}' is mapped to host '{}': unmap it first, or use --force", name,
-                        host.name());
-    }
-  }
-  for (wire::HostConfig& host : *config.mutable_hosts()) {
-    release_luns(config, host, {&volume});
-    const auto mapping = std::find(host.volume_ids().begin(), host.volume_ids().end(), volume.id());
-    if (mapping != host.volume_ids().end()) {
-      host.mutable_volume_ids()->erase(mapping);
-    }
-  }
-  config.add_released_nsids(volume.nsid());
-  config.mutable_volumes()->DeleteSubrange(index, 1);
-  remove_unused_families(config);
   return {};
 }
 

@@ -59,6 +59,14 @@ uint64_t get_extent_bytes(const wire::VolumeConfig& volume);
 // Checks the block size, and that `size_bytes` is from 1 to max_volume_bytes.
 Status validate_volume_size(uint64_t size_bytes, uint64_t block_bytes);
 
+// The parts of create_volume that clones and undeletion share. append_volume assigns the NSID and
+// the LUNs, and may erase a deleted volume.
+Status check_volume_name_free(const wire::ArrayConfig& config, std::string_view name);
+Status check_new_volume(const wire::ArrayConfig& config, std::string_view name,
+                        uint64_t size_bytes);
+void append_volume(wire::ArrayConfig& config, wire::VolumeConfig volume);
+void assign_new_volume_luns(wire::ArrayConfig& config, const wire::VolumeConfig& volume);
+
 // Appends the volume to config.volumes(). `drive_bytes` is the size of each drive.
 Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const VolumeSpec& spec,
                      RandomSource fill_random);
@@ -93,7 +101,8 @@ HostReservations get_host_reservations(const wire::VolumeConfig& volume);
 // Removes the volume's host reservation and all its registrations.
 Status clear_volume_reservations(wire::ArrayConfig& config, std::string_view name);
 
-// A volume that a host maps by name needs `force`, which also removes those mappings.
+// Erases the volume at once, with its snapshots. volume_deletion.h has the reversible deletion. A
+// volume that a host maps by name needs `force`, which also removes those mappings.
 Status delete_volume(wire::ArrayConfig& config, std::string_view name, bool force);
 
 }  // namespace dyad

@@ -62,7 +62,8 @@ struct ArrayView {
   std::map<VolumeId, VolumeView> volumes;
   // The level that the records in this controller's cache and journals need, or may come to need.
   uint32_t record_format_level = 0;
-  WaitTimes wait_times;  // Of this controller, since its boot.
+  WaitTimes wait_times;            // Of this controller, since its boot.
+  uint64_t retention_time_us = 0;  // See controller/failover/retention_clock.h.
 };
 
 // Edits `config`, a copy of *view.config, or returns an error to refuse the change. The result is

@@ -122,11 +122,11 @@ StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange rea
   if (!readable_levels.contains(state.config->format_level())) {
     return state;
   }
-  for (const wire::VolumeConfig& config : state.config->volumes()) {
-    if (auto reservation = table.reservations.extract(config.id())) {
-      ASSIGN_OR_RETURN(VolumeState volume, decode_volume(config, std::move(reservation.mapped())));
+  for (const wire::VolumeConfig* config : list_stored_volumes(*state.config)) {
+    if (auto reservation = table.reservations.extract(config->id())) {
+      ASSIGN_OR_RETURN(VolumeState volume, decode_volume(*config, std::move(reservation.mapped())));
       state.holder_change_count += volume.reservation.epoch - first_epoch;
-      state.volumes[config.id()] = std::move(volume);
+      state.volumes[config->id()] = std::move(volume);
     }
   }
   RETURN_IF_ERROR(decode_pool_halves(table, state));

@@ -77,6 +77,7 @@ Task<> Coordinator::load_state() {
   if (!has_accepted_enclosure_) {
     co_await await_callback([&](auto resume) { resume_boot_ = resume; });
   }
+  retention_clock_.observe_config(*store_.get_state().config, reactor_.get_time());
   cache_comparison_.begin_partner_wait(reactor_.get_time());
   advance_access_generation();
   loop_.start();
@@ -258,7 +259,7 @@ Transition Coordinator::plan_setup() const {
   Transition transition = plan_pool_change(state);
   // The volumes and partitions of a newly initialized array have no reservations yet.
   if (transition.is_empty() &&
-      (std::ssize(state.volumes) < state.config->volumes_size() ||
+      (std::ssize(state.volumes) < count_stored_volumes(*state.config) ||
        std::ssize(state.partitions) < state.config->store().partitions_size())) {
     return plan_config_change(state, observe(), *state.config, options_.initial_lsn);
   }
@@ -328,6 +329,7 @@ Task<Status> Coordinator::commit_transition(const Transition& transition) {
 
 Task<> Coordinator::apply_config_update(ConfigUpdates::Update update) {
   wire::ArrayConfig config = *store_.get_state().config;
+  retention_clock_.stamp_config(config, reactor_.get_time());
   RecordEditor records(*store_.get_state().records);
   Status status = update.mutation(get_view(), config, records);
   status = status.ok() ? validate_array_config(config, store_.get_state().drive_bytes) : status;
@@ -345,6 +347,7 @@ Task<> Coordinator::apply_config_update(ConfigUpdates::Update update) {
 }
 
 void Coordinator::adopt_new_state() {
+  retention_clock_.observe_config(*store_.get_state().config, reactor_.get_time());
   if (shards_ != nullptr) {
     assign_volumes();
   }

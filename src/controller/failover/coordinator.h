@@ -21,6 +21,7 @@
 #include "controller/failover/partnership.h"
 #include "controller/failover/recovery_failures.h"
 #include "controller/failover/refusal_exchange.h"
+#include "controller/failover/retention_clock.h"
 #include "controller/failover/setup_backoff.h"
 #include "controller/failover/state_store.h"
 #include "controller/failover/transition.h"
@@ -148,6 +149,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   uint64_t heartbeat_confirmation_sequence_ = 0;  // At the start of the last heartbeat.
   RevocationTracker revocations_{options_.shard_options.access.boot_id};
   HostReservationStore host_reservations_{reactor_, *this, revocations_};
+  RetentionClock retention_clock_;
   std::vector<Callback<void()>> observers_;
   ObserverFeed feed_{options_.failover_observer};
   NotificationDelay notification_delay_{reactor_, [this] { wake_loop(); }};

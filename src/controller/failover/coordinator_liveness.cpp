@@ -491,6 +491,7 @@ ArrayView Coordinator::get_view() const {
           has_session_report ? *session->get_partner_report() : heartbeats_.get_partner_report()};
   view.record_format_level = record_format_level_;
   view.wait_times = wait_times_;
+  view.retention_time_us = retention_clock_.read_time_us(reactor_.get_time());
   describe_volumes(state, observations, view);
   for (auto& [volume_id, volume] : view.volumes) {
     volume.damaged_journal_lsn =

@@ -241,6 +241,9 @@ Catalog make_catalog(const ArrayState& state, const Observations& observations, 
   }
   std::vector<uint32_t> all_nsids;
   for (const auto& [volume_id, volume] : state.volumes) {
+    if (is_deleted(*volume.config)) {
+      continue;
+    }
     all_nsids.push_back(volume.config->nsid());
     catalog.volumes.push_back({.id = volume_id,
                                .nsid = volume.config->nsid(),
@@ -311,6 +314,15 @@ void describe_volumes(const ArrayState& state, const Observations& observations,
                                       : VolumeView();
     view.state = std::max(view.state, added.state);
     view.balanced &= added.owner == get_target_slot(*state.config, config);
+  }
+  // A deleted volume's cached writes need protection too. An offline one must delay nothing.
+  for (const auto& [volume_id, volume] : state.volumes) {
+    if (is_deleted(*volume.config)) {
+      if (VolumeView added = make_volume_view(volume, observations, view); added.owner) {
+        view.state = std::max(view.state, added.state);
+        view.volumes[volume_id] = std::move(added);
+      }
+    }
   }
 }
 

@@ -57,7 +57,7 @@ void RevocationTracker::update_state(const ArrayState& state) {
 }
 
 void RevocationTracker::check_invariants() const {
-  DCHECK_LE(std::ssize(volumes_), config_->volumes_size());
+  DCHECK_LE(std::ssize(volumes_), count_stored_volumes(*config_));
   for (const auto& [volume_id, tracked] : volumes_) {
     DCHECK_EQ(tracked.config->id(), volume_id);
     DCHECK_LE(tracked.change_generation, generation_);
@@ -116,7 +116,8 @@ void RevocationTracker::record_changes(TrackedVolume& tracked, const wire::Volum
     }
   }
   const wire::VolumeConfig& old_config = *tracked.config;
-  if (config.read_only() && !old_config.read_only()) {
+  if ((config.read_only() && !old_config.read_only()) ||
+      (is_deleted(config) && !is_deleted(old_config))) {
     revocations.revoke_all(generation);
   }
   const bool has_new_reservations = config.host_reservations() != old_config.host_reservations();

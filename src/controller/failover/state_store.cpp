@@ -86,7 +86,7 @@ void StateStore::check_invariants() const {
     return;
   }
   DCHECK_GT(state_.generation, 0U);
-  DCHECK_LE(std::ssize(state_.volumes), state_.config->volumes_size());
+  DCHECK_LE(std::ssize(state_.volumes), count_stored_volumes(*state_.config));
   for (const auto& [volume_id, volume] : state_.volumes) {
     DCHECK_LE(volume.record.get_established_epoch(), volume.reservation.epoch);
   }

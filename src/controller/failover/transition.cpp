@@ -93,6 +93,9 @@ Transition plan_config_change(const ArrayState& state, const Observations& obser
   add_partition_reservations(state, observations, config, transition);
 
   std::set<VolumeId> configured_ids;
+  for (const wire::VolumeConfig& volume : config.store().deleted_volumes()) {
+    configured_ids.insert(volume.id());
+  }
   for (const wire::VolumeConfig& volume : config.volumes()) {
     configured_ids.insert(volume.id());
     if (const auto existing = state.volumes.find(volume.id()); existing == state.volumes.end()) {

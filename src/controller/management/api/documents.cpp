@@ -201,6 +201,8 @@ Json describe_volume(const ArrayView& view, const wire::VolumeConfig& volume) {
           {"size_bytes", volume.size_bytes()},
           {"used_bytes", used_bytes ? Json(*used_bytes) : Json()},
           {"block_bytes", volume.block_bytes()},
+          {"read_only", volume.read_only()},
+          {"snapshot_count", volume.snapshot_count()},
           {"max_iops", volume.max_operations_per_second()},
           {"max_bytes_per_second", volume.max_bytes_per_second()},
           {"owner", describe_slot(volume_view.owner)},

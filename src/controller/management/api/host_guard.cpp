@@ -1,6 +1,7 @@
 #include "controller/management/api/host_guard.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/config/host_edits.h"
 #include "common/config/names.h"
@@ -43,15 +44,16 @@ Status check_volume_unused(const ArrayView& view, const wire::HostConfig& host,
              : Status();
 }
 
-// Returns, for each volume of `config`, whether `next_config` lacks it. Their order is the same.
+// Returns, for each volume of `config`, whether `next_config` lacks it.
 std::vector<bool> find_deleted_volumes(const wire::ArrayConfig& config,
                                        const wire::ArrayConfig& next_config) {
+  std::set<VolumeId> next_ids;
+  for (const wire::VolumeConfig& volume : next_config.volumes()) {
+    next_ids.insert(volume.id());
+  }
   std::vector<bool> is_deleted;
-  auto next_volume = next_config.volumes().begin();
   for (const wire::VolumeConfig& volume : config.volumes()) {
-    is_deleted.push_back(next_volume == next_config.volumes().end() ||
-                         next_volume->id() != volume.id());
-    next_volume += is_deleted.back() ? 0 : 1;
+    is_deleted.push_back(!next_ids.contains(volume.id()));
   }
   return is_deleted;
 }

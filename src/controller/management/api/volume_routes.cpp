@@ -142,21 +142,10 @@ StatusOr<Json> handle_clear_reservations(RequestContext& context, const std::str
   return handle_get_reservations(context, name);
 }
 
-StatusOr<Json> handle_delete_volume(RequestContext& context, const std::string& name) {
-  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"force"}));
-  ASSIGN_OR_RETURN(const bool force, fields.get_value<bool>("force", false));
-  RETURN_IF_ERROR(
-      context.update_host_access(fields, [=](const ArrayView&, wire::ArrayConfig& config) {
-        return delete_volume(config, name, force);
-      }));
-  return Json{{"name", name}, {"deleted", true}};
-}
-
 constexpr auto volume_routes = std::to_array<Route>({
     {"GET", "/v1/volumes", handle_list_volumes},
     {"POST", "/v1/volumes", handle_create_volume},
     {"GET", "/v1/volumes/*", handle_get_volume},
-    {"DELETE", "/v1/volumes/*", handle_delete_volume},
     {"POST", "/v1/volumes/*/resize", handle_resize_volume},
     {"POST", "/v1/volumes/*/move", handle_move_volume},
     {"POST", "/v1/volumes/*/limits", handle_limit_volume},

@@ -27,6 +27,9 @@ TEST(Units, ParsesDurations) {
   EXPECT_EQ(parse_duration("250 ms").value(), 250ms);
   EXPECT_FALSE(parse_duration("10").ok());
   EXPECT_FALSE(parse_duration("-1s").ok());
+  EXPECT_EQ(parse_duration("7d").value(), 7 * 24h);
+  EXPECT_EQ(format_duration(parse_duration("1d 90m").value()), "1d1h30m");
+  EXPECT_FALSE(parse_duration("366d").ok());
 }
 
 }  // namespace

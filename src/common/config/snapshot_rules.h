@@ -1,0 +1,29 @@
+// The limits and checks that snapshots, clones and schedules share. docs/snapshots.md has the
+// model.
+#pragma once
+
+#include "common/config/array_config.h"
+
+namespace dyad {
+
+constexpr uint32_t max_volume_snapshot_count = 256;
+// A snapshot counts once for each of its volumes.
+constexpr uint32_t max_snapshot_count = 65'536;
+// Of an interval or a retention. It also bounds the effect of a mistaken lock.
+constexpr uint64_t max_period_s = uint64_t{365} * 24 * 3600;
+
+constexpr uint64_t to_microseconds(uint64_t duration_s) { return duration_s * 1'000'000; }
+
+// `kind` is "interval" or "retention".
+Status validate_period(std::string_view kind, uint64_t period_s);
+
+// Returns null if config.volumes() lacks it.
+const wire::VolumeConfig* find_volume_by_id(const wire::ArrayConfig& config, VolumeId volume_id);
+
+// Fails unless the volume is entirely in the store.
+Status check_snapshot_support(const wire::ArrayConfig& config, const wire::VolumeConfig& volume);
+// Returns at least one such volume, each once, by ascending ID.
+StatusOr<std::vector<const wire::VolumeConfig*>> find_snapshot_volumes(
+    const wire::ArrayConfig& config, const std::vector<std::string>& names);
+
+}  // namespace dyad
