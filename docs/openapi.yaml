@@ -348,13 +348,12 @@ paths:
           {description: The pool., content: {application/json: {schema: {$ref: "#/components/schemas/Pool"}}}}
         default: *error
     post:
-      summary: Change the pool's settings, at format level 4
-      x-example-status: 409
+      summary: Change the pool's settings
       parameters: [*key]
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [overcommit], properties: {overcommit: {type: boolean}}}
+            schema: {type: object, properties: {overcommit: {type: boolean}, parity: {type: integer, enum: [0, 2]}}}
             example: {overcommit: true}
       responses:
         "200": *pool_response
@@ -642,7 +641,20 @@ paths:
     post:
       summary: Start to use the new firmware's formats
       parameters: [*key, {name: pause_at, in: query, schema: {type: string}}]
-      requestBody: *upgrade_command
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                if_revision: {type: string}
+                note: {type: string}
+                secret_check_value:
+                  type: string
+                  description: >-
+                    Required to reach format level 4: the HMAC-SHA256 of "dyad secret check value"
+                    under the array secret, in hexadecimal.
+            example: {}
       responses: *upgrade_responses
   /v1/upgrade/note:
     post:

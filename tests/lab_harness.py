@@ -16,7 +16,7 @@ DYAD_HOST = BUILD_DIRECTORY / "bin/dyad-host"
 DYAD_IMAGE = BUILD_DIRECTORY / "bin/dyad-image"
 CURRENT_IMAGE = BUILD_DIRECTORY / "firmware/current.img"
 PREVIOUS_IMAGE = BUILD_DIRECTORY / "firmware/previous.img"
-LEVEL_4_NEXT_IMAGE = BUILD_DIRECTORY / "firmware/level-4-next.img"
+NEXT_IMAGE = BUILD_DIRECTORY / "firmware/next.img"
 PREVIOUS_PROGRAM_DIRECTORY = BUILD_DIRECTORY / "previous/bin"
 SMALL_ARRAY_OPTIONS = {"volumes": 4, "volume_size": "16MiB", "cache_size": "64MiB"}
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/base/cpu_affinity.h"
+#include "common/config/profile.h"
 #include "lab/array/array_options.h"
 #include "lab/array/port_block.h"
 
@@ -22,7 +23,6 @@ constexpr std::string_view to_string(Node node) {
 using dyad::to_string;
 
 constexpr std::string_view manifest_file_name = "lab.toml";
-constexpr std::string_view secret_file_name = "secret";
 constexpr std::string_view token_file_name = "token";
 constexpr std::string_view certificate_file_name = "certificate.pem";
 constexpr std::string_view factory_image_file_name = "factory.img";

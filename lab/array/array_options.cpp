@@ -6,6 +6,7 @@
 #include "common/base/file_tree.h"
 #include "common/base/limits.h"
 #include "common/config/node_config.h"
+#include "common/config/parity.h"
 
 namespace dyad::lab {
 namespace {
@@ -16,7 +17,7 @@ std::string format_path_line(std::string_view key, const std::string& path) {
 }
 
 bool is_build_image(std::string_view name) {
-  return name == "current" || name == "previous" || name == "level-4-next";
+  return name == "current" || name == "previous" || name == "next";
 }
 
 }  // namespace
@@ -37,12 +38,6 @@ std::string read_firmware_path(const TomlTable& table, const std::string& defaul
   const std::string name = table.get_string("firmware", "");
   return is_build_image(name) ? *resolve_firmware_path(name)
                               : table.get_path("firmware", default_path);
-}
-
-std::string choose_factory_image_path(const ArrayOptions& options) {
-  const bool needs_unreleased_level = options.max_format_level > format_levels.max &&
-                                      options.firmware_path == get_firmware_path("current.img");
-  return needs_unreleased_level ? get_firmware_path("level-4.img") : options.firmware_path;
 }
 
 ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defaults) {
@@ -67,8 +62,8 @@ ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defa
       .controller_settings =
           table.contains("setting") ? table.get_strings("setting") : defaults.controller_settings,
       .firmware_path = read_firmware_path(table, defaults.firmware_path),
-      .max_format_level =
-          get_count("format_level", implemented_format_levels.max, defaults.max_format_level),
+      .max_format_level = get_count("format_level", format_levels.max, defaults.max_format_level),
+      .parity_count = read_parity_count(table, defaults.parity_count),
       .program_directory = table.get_path("program_dir", defaults.program_directory),
       .has_link_faults = table.get_bool("link_faults", defaults.has_link_faults),
       .has_network_namespaces =
@@ -96,6 +91,7 @@ std::vector<std::string> format_array_options(const ArrayOptions& options) {
           "setting = " + format_toml_strings(options.controller_settings),
           format_path_line("firmware", options.firmware_path),
           fmt::format("format_level = {}", options.max_format_level),
+          fmt::format("parity = {}", options.parity_count),
           format_path_line("program_dir", options.program_directory),
           fmt::format("link_faults = {}", options.has_link_faults),
           fmt::format("network_namespaces = {}", options.has_network_namespaces),

@@ -5,6 +5,7 @@
 
 #include "common/config/node_config.h"
 #include "common/config/toml_table.h"
+#include "common/format/store_geometry.h"
 #include "common/format/versions.h"
 #include "common/io/event_loop.h"
 
@@ -30,9 +31,9 @@ struct ArrayOptions {
   // Lines of TOML that replace or add to those of both controllers' configuration files.
   std::vector<std::string> controller_settings;
   std::string firmware_path;
-  // A new array has the highest level that its firmware offers, up to this one. Above
-  // format_levels.max, level-4.img replaces the build's current.img.
+  // A new array has the highest level that its firmware offers, up to this one.
   uint32_t max_format_level = format_levels.max;
+  uint32_t parity_count = max_parity_count;
   // The directory of dyad-enclosure and dyad-supervisor. The default is this program's.
   std::string program_directory;
   bool has_link_faults = false;
@@ -50,13 +51,10 @@ struct ArrayOptions {
 // Sets the firmware path, and a core count for `array_count` arrays on this process's CPUs.
 ArrayOptions make_default_options(uint32_t array_count = 1);
 
-// An image is named by its path, or as "current", "previous" or "level-4-next" for those of the
-// build.
+// An image is named by its path, or as "current", "previous" or "next" for those of the build.
 StatusOr<std::string> resolve_firmware_path(const std::string& name);
 // Does the same for the key "firmware", whose path is relative to the table's file.
 std::string read_firmware_path(const TomlTable& table, const std::string& default_path);
-// Returns the image that a new array starts with.
-std::string choose_factory_image_path(const ArrayOptions& options);
 
 // An absent key keeps its value in `defaults`. The caller validates `table`.
 ArrayOptions read_array_options(const TomlTable& table, const ArrayOptions& defaults);

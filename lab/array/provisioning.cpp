@@ -14,6 +14,7 @@
 #include "common/config/credentials.h"
 #include "common/config/host_edits.h"
 #include "common/config/node_config.h"
+#include "common/config/parity.h"
 #include "common/config/profile.h"
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
@@ -50,7 +51,7 @@ Status copy_trusted_keys(const ArrayLayout& layout) {
 }
 
 StatusOr<wire::FirmwareImage> install_firmware(const ArrayLayout& layout) {
-  const std::string image_path = choose_factory_image_path(layout.options);
+  const std::string& image_path = layout.options.firmware_path;
   RETURN_IF_ERROR(copy_trusted_keys(layout));
   ASSIGN_OR_RETURN(wire::FirmwareImage manifest, verify_firmware(layout, image_path));
   RETURN_IF_ERROR(copy_file(image_path, layout.get_path(factory_image_file_name)));
@@ -161,12 +162,13 @@ SlotSpec build_slot_spec(const ArrayLayout& layout, Slot slot) {
           .iscsi_ports = {build_port(Service::iscsi_0), build_port(Service::iscsi_1)}};
 }
 
-Status add_volumes_and_hosts(const ArrayOptions& options, wire::ArrayConfig& config) {
+Status add_volumes_and_hosts(const ArrayOptions& options, uint64_t drive_bytes,
+                             wire::ArrayConfig& config) {
   for (uint32_t number = 1; number <= options.volume_count; ++number) {
     const VolumeSpec volume{.name = fmt::format("vol{}", number),
                             .size_bytes = options.volume_bytes,
                             .block_bytes = options.block_bytes};
-    RETURN_IF_ERROR(create_volume(config, options.drive_bytes, volume, fill_secure_random));
+    RETURN_IF_ERROR(create_volume(config, drive_bytes, volume, fill_secure_random));
   }
   const auto get_host_name = [&] { return fmt::format("host{}", config.hosts_size() + 1); };
   for (const std::string& nqn : options.host_nqns) {
@@ -178,21 +180,16 @@ Status add_volumes_and_hosts(const ArrayOptions& options, wire::ArrayConfig& con
   return {};
 }
 
-Status set_format_level(const ArrayOptions& options, const wire::FirmwareImage& firmware,
-                        wire::ArrayConfig& config) {
-  if (!has_feature(options.max_format_level, Feature::store)) {
-    config.set_format_level(std::min(options.max_format_level, firmware.max_format_level()));
-    return {};
+Status complete_config(const ArrayOptions& options, uint32_t format_level, uint64_t drive_bytes,
+                       wire::ArrayConfig& config) {
+  RETURN_IF_ERROR(set_parity_count(config, options.parity_count));
+  if (has_feature(format_level, Feature::store)) {
+    StoreSpec spec = build_store_spec(drive_bytes, options.drive_devices.size());
+    spec.drive_bytes = std::min(spec.drive_bytes, options.drive_bytes);
+    RETURN_IF_ERROR(create_store(config, spec));
   }
-  if (!image::can_read_level(firmware, options.max_format_level)) {
-    return make_input_error("firmware {} lacks format level {}", firmware.version(),
-                            options.max_format_level);
-  }
-  StoreSpec spec{.drive_bytes = options.drive_bytes};
-  for (uint32_t index = 0; index < drive_count && !options.drive_devices.empty(); ++index) {
-    spec.device_indexes.push_back(index % options.drive_devices.size());
-  }
-  return create_store(config, spec);
+  config.set_format_level(format_level);
+  return add_volumes_and_hosts(options, drive_bytes, config);
 }
 
 Status provision_array(const LabArray& array) {
@@ -208,9 +205,16 @@ Status provision_array(const LabArray& array) {
       .shard_count = layout.options.core_count,
       .slots = {build_slot_spec(layout, Slot::a), build_slot_spec(layout, Slot::b)},
       .access = credentials.access};
-  ASSIGN_OR_RETURN(wire::ArrayConfig config, build_initial_config(spec, fill_secure_random));
-  RETURN_IF_ERROR(set_format_level(layout.options, firmware, config));
-  RETURN_IF_ERROR(add_volumes_and_hosts(layout.options, config));
+  ASSIGN_OR_RETURN(const wire::ArrayConfig config, build_initial_config(spec, fill_secure_random));
+  const auto fit_to_drives = [&](uint64_t drive_bytes, wire::ArrayConfig& new_config) {
+    return complete_config(layout.options,
+                           std::min(layout.options.max_format_level, firmware.max_format_level()),
+                           drive_bytes, new_config);
+  };
+  if (layout.options.drive_devices.empty()) {  // Bad options then start no process.
+    wire::ArrayConfig trial_config = config;
+    RETURN_IF_ERROR(fit_to_drives(layout.options.drive_bytes, trial_config));
+  }
 
   // This build formats the drives even for the enclosure of release 1.2.0, which lacks the flag.
   RETURN_IF_ERROR(install::run_program({get_program_path("dyad-enclosure"), "--config",
@@ -218,7 +222,8 @@ Status provision_array(const LabArray& array) {
   RETURN_IF_ERROR(array.start_node(Node::enclosure));
   const Status status =
       run_in_network_namespace(LabNetwork(layout).get_node_namespace_path(Node::enclosure), [&] {
-        return initialize_array(layout.get_enclosure_endpoint(), credentials.secret, config);
+        return initialize_array(layout.get_enclosure_endpoint(), credentials.secret, config,
+                                fit_to_drives);
       });
   RETURN_IF_ERROR(array.check_running(Node::enclosure));
   RETURN_IF_ERROR(status);

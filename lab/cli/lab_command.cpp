@@ -13,6 +13,7 @@
 #include "common/base/polling.h"
 #include "common/base/units.h"
 #include "common/config/node_config.h"
+#include "common/config/parity.h"
 #include "common/config/profile.h"
 #include "lab/array/enclosure_admin.h"
 #include "lab/array/fault.h"
@@ -52,8 +53,7 @@ OptionSet<lab::ArrayOptions> add_array_options(const Command& command) {
   set.add_list("--drive-device",
                "The absolute path of a blank block device for the drives; repeatable",
                &Options::drive_devices);
-  set.add_option("--map-cache-size",
-                 "Memory of each controller for the block maps of format level 4 (default: 1GiB)",
+  set.add_option("--map-cache-size", "Memory of each controller for the block maps (default: 1GiB)",
                  &Options::map_cache_bytes, parse_size);
   set.add_option("--drive-write-rate",
                  "Cap per second on all drives together; 0 is none (default: 1GB)",
@@ -63,10 +63,13 @@ OptionSet<lab::ArrayOptions> add_array_options(const Command& command) {
   set.add_list("--host-nqn", "Map every volume to this NVMe host; repeatable", &Options::host_nqns);
   set.add_list("--host-iqn", "Map every volume to this iSCSI host; repeatable",
                &Options::host_iqns);
-  set.add_option("--firmware", "An image file, or the build's 'current' (default) or 'previous'",
+  set.add_option("--firmware",
+                 "An image file, or the build's 'current' (default), 'previous' or 'next'",
                  &Options::firmware_path, lab::resolve_firmware_path);
-  set.add_option("--format-level", "The new array's format level (default: 3); 4 is unreleased",
-                 &Options::max_format_level, parse_count<implemented_format_levels.max>);
+  set.add_option("--format-level", "The new array's format level (default: the firmware's highest)",
+                 &Options::max_format_level, parse_count<format_levels.max>);
+  set.add_option("--parity", "2 (default), or 0, which fewer than five devices need",
+                 &Options::parity_count, parse_parity_count);
   set.add_option("--program-dir", "Run the dyad-enclosure and dyad-supervisor in this directory",
                  &Options::program_directory, get_canonical_path);
   set.add_list("--setting", "KEY=VALUE for both controllers' configuration files; repeatable",

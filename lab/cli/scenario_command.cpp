@@ -166,7 +166,7 @@ OptionSet<scenario::BenchmarkOptions> add_benchmark_options(const Command& comma
   set.add_option("--firmware", "The image to measure (default: current)", &Options::firmware,
                  lab::resolve_firmware_path);
   set.add_option("--format-level", "As for 'lab up'", &Options::max_format_level,
-                 parse_count<implemented_format_levels.max>);
+                 parse_count<format_levels.max>);
   set.add_option("--drive-size", "As for 'lab up'", &Options::drive_bytes, parse_size);
   set.add_option("--map-cache-size", "As for 'lab up'", &Options::map_cache_bytes, parse_size);
   set.add_flag("--uniform-writes", "Issue only writes, without skew", &Options::has_uniform_writes,
@@ -206,7 +206,7 @@ void add_campaign_command(const Command& parent) {
                  &Options::cycle_count, parse_count<2'000>);
   set.add_list("--kind", "Run only this kind of cycle; repeatable", &Options::kind_names);
   set.add_option("--format-level", "As for 'lab up'. Level 4 adds the drive faults",
-                 &Options::max_format_level, parse_count<implemented_format_levels.max>);
+                 &Options::max_format_level, parse_count<format_levels.max>);
   set.add_option("--hosts", "Hosts that write the same blocks (default: 3)", &Options::host_count,
                  parse_count<max_host_count>);
   set.add_option("--cores", "I/O threads per controller (default: 1)", &Options::core_count,

@@ -99,19 +99,17 @@ StatusOr<std::set<EventKind>> parse_events(const std::string& text) {
   return kinds;
 }
 
-// An array of an unreleased level boots its factory image, and upgrades to the next build.
-bool has_unreleased_level(const BenchmarkOptions& options) {
-  return options.max_format_level > format_levels.max;
+std::string format_firmware_key(const std::string& firmware) {
+  return ", firmware = " + format_toml_string(firmware);
 }
 
-std::string format_firmware_key(const BenchmarkOptions& options) {
-  return has_unreleased_level(options) ? ""
-                                       : ", firmware = " + format_toml_string(options.firmware);
+// The previous release has no store, so an array with one upgrades to the next build instead.
+std::string get_upgrade_source(const BenchmarkOptions& options) {
+  return options.has_store() ? options.firmware : "previous";
 }
 
-std::string format_upgrade_key(const BenchmarkOptions& options) {
-  return has_unreleased_level(options) ? ", firmware = \"level-4-next\""
-                                       : format_firmware_key(options);
+std::string get_upgrade_target(const BenchmarkOptions& options) {
+  return options.has_store() ? "next" : options.firmware;
 }
 
 std::string format_run_action(Duration duration) {
@@ -177,7 +175,8 @@ std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const 
              format_step("resume " + slot, "rejoin") + end_cycle;
     case EventKind::swap:
       return begin_cycle("kill " + slot, "crash") + serve_solo +
-             format_step("replace " + slot, "swap", format_firmware_key(options)) + end_cycle;
+             format_step("replace " + slot, "swap", format_firmware_key(options.firmware)) +
+             end_cycle;
     case EventKind::cold_restart:
       return (options.solo_duration ? begin_cycle("kill " + partner, "crash") + serve_solo +
                                           format_step("kill " + slot, "kill both")
@@ -190,8 +189,8 @@ std::string format_cycle(const BenchmarkOptions& options, EventKind kind, const 
              format_step("rejoin " + slot, "rejoin") + end_cycle;
     case EventKind::upgrade:
     case EventKind::rollback:
-      return begin_cycle("upgrade", "upgrade", format_upgrade_key(options)) + end_cycle +
-             begin_cycle("rollback", "rollback") + end_cycle;
+      return begin_cycle("upgrade", "upgrade", format_firmware_key(get_upgrade_target(options))) +
+             end_cycle + begin_cycle("rollback", "rollback") + end_cycle;
   }
 }
 
@@ -206,14 +205,13 @@ std::string format_cycles(const BenchmarkOptions& options, EventKind kind) {
          format_repeat(options.cycle_count / 2, "b");
 }
 
-// The upgrades come first, so that all other events run on the current firmware and formats.
+// The upgrades come first, so that all other events run on the measured firmware.
 std::string format_steps(const BenchmarkOptions& options, std::set<EventKind> kinds) {
   std::string steps;
   if (kinds.erase(EventKind::upgrade) > 0) {
     steps += format_cycles(options, EventKind::upgrade);
-    if (!kinds.empty() && !has_unreleased_level(options)) {
-      steps += format_step("upgrade", "setup", format_firmware_key(options)) +
-               format_step("dyad upgrade activate", "setup");
+    if (!kinds.empty() && get_upgrade_source(options) != options.firmware) {
+      steps += format_step("upgrade", "setup", format_firmware_key(options.firmware));
     }
   }
   for (const EventKind kind : kinds) {
@@ -332,10 +330,9 @@ StatusOr<std::string> generate_benchmark_scenario(const BenchmarkOptions& option
       fmt::arg("network_namespaces", options.has_network_namespaces),
       fmt::arg("timer_flag", options.uses_linux_defaults ? ", \"--linux-defaults\"" : ""),
       fmt::arg("io_backend", format_toml_string(to_string(options.io_backend))),
-      fmt::arg("firmware", format_toml_string(kinds.contains(EventKind::upgrade) &&
-                                                      !has_unreleased_level(options)
-                                                  ? "previous"
-                                                  : options.firmware)),
+      fmt::arg("firmware",
+               format_toml_string(kinds.contains(EventKind::upgrade) ? get_upgrade_source(options)
+                                                                     : options.firmware)),
       fmt::arg("block_bytes", workload.block_bytes), fmt::arg("path_policy", workload.path_policy),
       fmt::arg("global_options", format_job_lines("[global] norandommap time_based runtime=1000h")),
       fmt::arg("host_jobs", format_job_lines(workload.host_jobs)),

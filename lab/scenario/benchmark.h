@@ -24,8 +24,7 @@ struct BenchmarkOptions {
   uint32_t volume_count = 96;
   uint32_t host_count = 0;
   uint32_t cycle_count = 2;
-  // The default is all of them, but at format level 4 no upgrade or rollback: no release has it.
-  std::string events;
+  std::string events;                // The default is all of them.
   Duration event_duration = 2500ms;  // How long a controller stays away.
   // Replaces event_duration for that, and precedes each cold restart too.
   std::optional<Duration> solo_duration;

@@ -28,6 +28,7 @@ volumes = 16
 volume_size = "8MiB"
 block_size = 512
 cache_size = "64MiB"
+drive_size = "256MiB"
 drive_write_rate = "200MB"
 link_faults = true
 format_level = {format_level}
@@ -180,17 +181,13 @@ class CycleWriter {
     add_step("check-access");
   }
 
-  // This order leaves the current firmware and format level in all other cycles.
+  // This order leaves the current firmware in all other cycles.
   void add_upgrade() {
     add_step("wait balanced");
-    add_fault("upgrade",
-              fmt::format(", firmware = \"{}\"", has_store_ ? "level-4-next" : "previous"));
+    add_fault("upgrade", fmt::format(", firmware = \"{}\"", has_store_ ? "next" : "previous"));
     add_step("wait balanced");
     add_step("rollback");
     add_step("wait balanced");
-    if (!has_store_) {
-      add_step("dyad upgrade activate");
-    }
     add_step("wait power-loss-protected");
   }
 

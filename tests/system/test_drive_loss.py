@@ -2,7 +2,7 @@
 
 import pytest
 
-from lab_harness import LEVEL_4_NEXT_IMAGE, wait_until
+from lab_harness import NEXT_IMAGE, wait_until
 from upgrade_harness import ARRAY_OPTIONS, get_versions, run_verified_load
 
 DEAD_DRIVES = ("3", "9", "16", "17", "21")
@@ -68,13 +68,13 @@ def test_upgrade_waits_for_the_rebuild_but_not_for_a_replacement(lab):
     lab.inject_fault("hang-drive", "3")
     lab.set_drive_rate("100KB")
     lab.run_command("drive", "fail", "3")
-    result = lab.run_command("upgrade", "check", LEVEL_4_NEXT_IMAGE, check=False)
+    result = lab.run_command("upgrade", "check", NEXT_IMAGE, check=False)
     assert result.returncode == 1 and "the rebuild has not yet" in result.stdout + result.stderr
 
     lab.set_drive_rate("1GB")
     lab.run_command("drive", "fail", "3", "--wait")
-    lab.run_command("upgrade", "check", LEVEL_4_NEXT_IMAGE)
-    lab.run_command("upgrade", "start", LEVEL_4_NEXT_IMAGE, "--wait")
+    lab.run_command("upgrade", "check", NEXT_IMAGE)
+    lab.run_command("upgrade", "start", NEXT_IMAGE, "--wait")
 
 
 @pytest.mark.duration(seconds=40)
@@ -87,7 +87,7 @@ def test_crash_swap_and_upgrade_during_the_rebuild_of_two_drives_lose_nothing(la
     with run_verified_load(lab):
         lab.run_command("volume", "create", "large", "--size", "1GiB")
         lab.run_job("fill", "filename=large rw=write bs=128k")
-        lab.run_command("upgrade", "start", LEVEL_4_NEXT_IMAGE, "--pause-at=rejoin")
+        lab.run_command("upgrade", "start", NEXT_IMAGE, "--pause-at=rejoin")
         status = lab.wait_for_status(
             lambda status: status["upgrade"]["paused"] and status["state"] == "redundant",
             "one upgraded controller",

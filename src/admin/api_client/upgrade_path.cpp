@@ -4,8 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/config/node_config.h"
 #include "common/format/versions.h"
 #include "controller/management/upgrade/level_requirements.h"
+#include "controller/management/upgrade/secret_copy.h"
 
 namespace dyad::api {
 
@@ -46,6 +48,25 @@ upgrade::Obstacles predict_activation_obstacles(const Json& status, uint32_t lev
                                    status.value("used_bytes", Json()).is_null(),
        .outdated_nodes = find_outdated_nodes(status)},
       level);
+}
+
+StatusOr<Json> build_activation_body(const Json& upgrade, const std::string& secret_path) {
+  const auto needs_copy = [&](const Json& image) {
+    return !image.is_null() &&
+           upgrade::needs_secret_copy(upgrade.at("format_level"), image.at("max_format_level"));
+  };
+  const Json& images = upgrade.at("running");
+  if (!std::all_of(images.begin(), images.end(), needs_copy)) {
+    return Json::object();
+  }
+  const StatusOr<std::string> secret = read_secret_file(secret_path);
+  if (!secret.ok()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "format level 4 needs a copy of the array secret, without which no data can "
+                      "be read: copy a controller's /etc/dyad/secret to {}, and back it up: {}",
+                      secret_path, get_message(secret.status()));
+  }
+  return Json{{upgrade::secret_check_field, upgrade::compute_secret_check_value(*secret)}};
 }
 
 }  // namespace dyad::api

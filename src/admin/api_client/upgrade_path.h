@@ -23,4 +23,8 @@ std::optional<std::vector<std::string>> find_outdated_nodes(const Json& status);
 // release 2.0.0.
 upgrade::Obstacles predict_activation_obstacles(const Json& status, uint32_t level);
 
+// Returns the body of the request that activates the firmware of the document `upgrade`. It reads
+// the operator's copy of the array secret only if that activation verifies it.
+StatusOr<Json> build_activation_body(const Json& upgrade, const std::string& secret_path);
+
 }  // namespace dyad::api

@@ -82,6 +82,8 @@ void add_init_command(const Command& program) {
     ASSIGN_OR_RETURN(const ArrayFile file, load_file());
     RETURN_IF_ERROR(install::start_initialization(file));
     fmt::print(stderr, "The connection profile is {}\n", file.get_path(profile_file_name));
+    fmt::print(stderr, "Back up the array secret {}: no data can be read without it.\n",
+               file.get_path(secret_file_name));
     return run_array_action({file.directory, options.json}, [&](ArraySession& session) {
       RETURN_IF_ERROR(print_state(session, wait_for_controllers(session, timeout, is_redundant)));
       install::finish_initialization(file);

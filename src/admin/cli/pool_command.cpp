@@ -1,5 +1,6 @@
 #include "admin/cli/array_commands.h"
 #include "admin/cli/array_session.h"
+#include "common/config/parity.h"
 
 namespace dyad::cli {
 namespace {
@@ -12,14 +13,22 @@ void add_pool_set_command(const Command& parent) {
   const Command command = parent.add_subcommand("set", "Change its settings, and print them");
   const std::string& overcommit = command.add_option(
       "--overcommit", "on or off: whether the volumes' sizes may exceed the usable capacity");
+  const std::string& parity = command.add_option(
+      "--parity", "2, or 0 for fewer than five devices. The activation of format level 4 fixes it");
   set_array_action(command, [&](ArraySession& session) -> Status {
-    if (!overcommit.empty() && overcommit != "on" && overcommit != "off") {
-      return make_input_error("--overcommit: expected on or off, not '{}'", overcommit);
+    Json settings = Json::object();
+    if (!overcommit.empty()) {
+      if (overcommit != "on" && overcommit != "off") {
+        return make_input_error("--overcommit: expected on or off, not '{}'", overcommit);
+      }
+      settings["overcommit"] = overcommit == "on";
     }
-    return session.print_result(
-        overcommit.empty() ? session.client.get_document("/v1/pool")
-                           : session.post_change("/v1/pool", {{"overcommit", overcommit == "on"}}),
-        format_pool);
+    if (!parity.empty()) {
+      ASSIGN_OR_RETURN(settings["parity"], parse_parity_count(parity));
+    }
+    return session.print_result(settings.empty() ? session.client.get_document("/v1/pool")
+                                                 : session.post_change("/v1/pool", settings),
+                                format_pool);
   });
 }
 
@@ -70,10 +79,11 @@ void add_pool_scrub_command(const Command& parent) {
 
 std::string summarize_pool(const Json& pool) {
   return fmt::format(
-      "{} used and {} provisioned of {} usable, overcommitment {}, tolerates {} drive failure(s)",
+      "{} used and {} provisioned of {} usable, overcommitment {}, parity {}, "
+      "tolerates {} drive failure(s)",
       format_size_member(pool, "used_bytes"), format_size_member(pool, "provisioned_bytes"),
       format_size_member(pool, "usable_bytes"), pool.at("overcommit") == true ? "on" : "off",
-      format_member(pool, "tolerated_drive_failures"));
+      format_member(pool, "parity"), format_member(pool, "tolerated_drive_failures"));
 }
 
 std::string summarize_copy(const Json& progress) {
@@ -89,7 +99,7 @@ std::string summarize_copy(const Json& progress) {
 }
 
 void add_pool_commands(const Command& program) {
-  const Command parent = program.add_subcommand("pool", "Manage the store of format level 4");
+  const Command parent = program.add_subcommand("pool", "Manage the capacity of the drives");
   add_pool_set_command(parent);
   add_pool_grow_command(parent);
   add_pool_scrub_command(parent);

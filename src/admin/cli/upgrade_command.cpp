@@ -230,12 +230,21 @@ void add_activate_command(const Command& parent) {
       parent.add_subcommand("activate", "End the trial, and wait until the new formats are in use");
   const std::string& pause_step = add_pause_option(command, "raise-format");
   const std::string& timeout_text = add_timeout_option(command);
-  set_array_action(command, [&](ArraySession& session) -> Status {
-    ASSIGN_OR_RETURN(const Duration timeout, parse_duration(timeout_text));
-    RETURN_IF_ERROR(pause_step.empty() ? Status() : upgrade::parse_step(pause_step).status());
-    const std::string path = build_roll_path("activate", {.pause_step = pause_step});
-    RETURN_IF_ERROR(session.post_change(path).status());
-    return wait_for_operation(session, timeout, pause_step).status();
+  const std::string& secret_file = command.add_option(
+      "--secret-file", "Your copy of the array secret (default: 'secret' beside the profile)");
+  command.set_action([&](const GlobalOptions& options) {
+    return run_array_action(options, [&](ArraySession& session) -> Status {
+      ASSIGN_OR_RETURN(const Duration timeout, parse_duration(timeout_text));
+      RETURN_IF_ERROR(pause_step.empty() ? Status() : upgrade::parse_step(pause_step).status());
+      ASSIGN_OR_RETURN(const std::string default_path, resolve_secret_path(options.array));
+      ASSIGN_OR_RETURN(const Json upgrade, session.client.get_document("/v1/upgrade"));
+      ASSIGN_OR_RETURN(
+          const Json body,
+          api::build_activation_body(upgrade, secret_file.empty() ? default_path : secret_file));
+      const std::string path = build_roll_path("activate", {.pause_step = pause_step});
+      RETURN_IF_ERROR(session.post_change(path, body).status());
+      return wait_for_operation(session, timeout, pause_step).status();
+    });
   });
 }
 

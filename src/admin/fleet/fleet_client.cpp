@@ -68,17 +68,32 @@ Status check_upgrade(api::Client& client, std::string_view image, Reply& reply) 
   return make_error(StatusCode::kInternal, "the array sent an unexpected check: {}", error.what());
 }
 
-Status send_command(api::Client& client, const Request& request, std::string_view image) {
+StatusOr<Json> build_activation_body(const InventoryEntry& entry, const Json& upgrade) {
+  ASSIGN_OR_RETURN(const std::string secret_path, resolve_secret_path(entry.profile_path));
+  return api::build_activation_body(upgrade, secret_path);
+}
+
+Status send_command(const InventoryEntry& entry, api::Client& client, const Request& request,
+                    std::string_view image) try {
   constexpr std::array start_actions{"start", "rollback", "activate"};
   const bool is_start = request.kind == RequestKind::start;
   const std::string path = fmt::format(
       "/v1/upgrade/{}?if_revision={}&note={}",
       is_start ? start_actions.at(static_cast<size_t>(request.record.operation)) : "note",
       escape_parameter(request.revision), escape_parameter(encode_record(request.record)));
+  if (is_start && request.record.operation == Operation::activation) {
+    ASSIGN_OR_RETURN(const Json upgrade, client.get_document("/v1/upgrade"));
+    ASSIGN_OR_RETURN(const Json body, build_activation_body(entry, upgrade));
+    return client.send_change("POST", path, body.dump()).status();
+  }
   return client.send_change("POST", path, is_start ? image : "").status();
+} catch (const Json::exception& error) {
+  return make_error(StatusCode::kInternal, "the array sent an unexpected upgrade status: {}",
+                    error.what());
 }
 
-StatusOr<Snapshot> query_snapshot(api::Client& client, const RolloutOptions& options) try {
+StatusOr<Snapshot> query_snapshot(const InventoryEntry& entry, api::Client& client,
+                                  const RolloutOptions& options) try {
   const auto accept_any = [](const Json&) { return true; };
   ASSIGN_OR_RETURN(const Json status, client.wait_until("/v1/status", accept_any, query_timeout));
   ASSIGN_OR_RETURN(Snapshot snapshot, parse_snapshot(status));
@@ -89,6 +104,10 @@ StatusOr<Snapshot> query_snapshot(api::Client& client, const RolloutOptions& opt
       upgrade.contains("activation_obstacles") || target.is_null()
           ? api::parse_obstacles(upgrade.value("activation_obstacles", Json()))
           : api::predict_activation_obstacles(status, target.at("max_format_level"));
+  if (const Status cause = build_activation_body(entry, upgrade).status(); !cause.ok()) {
+    snapshot.activation_obstacles.push_back(
+        {"secret_copy_missing", std::string(get_message(cause)), "correct that first"});
+  }
   snapshot.rollback_obstacles = api::parse_obstacles(upgrade.value("rollback_obstacles", Json()));
   snapshot.later_obstacles = api::predict_activation_obstacles(status, options.image_format_level);
   const auto outdated_nodes = api::find_outdated_nodes(status);
@@ -153,10 +172,10 @@ Reply FleetClient::execute_request(size_t array_index, const Request& request,
     reply.change_status =
         request.needs_package ? install_packages(entry, options, *client) : Status();
     if (reply.change_status.ok()) {
-      reply.change_status = send_command(*client, request, image);
+      reply.change_status = send_command(entry, *client, request, image);
     }
   }
-  reply.snapshot = query_snapshot(*client, options);
+  reply.snapshot = query_snapshot(entry, *client, options);
   return reply;
 }
 

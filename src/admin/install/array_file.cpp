@@ -4,7 +4,9 @@
 
 #include "common/base/limits.h"
 #include "common/config/names.h"
+#include "common/config/parity.h"
 #include "common/config/port_edits.h"
+#include "common/config/store_config.h"
 #include "common/config/toml_table.h"
 
 namespace dyad::install {
@@ -92,6 +94,7 @@ StatusOr<ArrayFile> load_array_file(const std::string& path, const std::string& 
           has_devices ? enclosure.get_size("drive_size", 0) : enclosure.get_size("drive_size"),
           mib),
       .drive_devices = read_devices(enclosure),
+      .parity_count = read_parity_count(enclosure, max_parity_count),
       .trusted_key_files = root.get_paths("trusted_key_files"),
       .nodes = {read_node(enclosure, enclosure_node_name, "drive_directory")}};
   if (const Status status = validate_name("array", file.spec.name);

@@ -21,6 +21,7 @@ struct ArrayFile {
   Endpoint enclosure_address;
   uint64_t drive_bytes = 0;  // 0 if there are devices.
   std::vector<std::string> drive_devices;
+  uint32_t parity_count = 0;
   std::vector<std::string> trusted_key_files;
   std::vector<NodeSpec> nodes;  // The enclosure, a and b.
 

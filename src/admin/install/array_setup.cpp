@@ -8,10 +8,12 @@
 #include "admin/install/node_bundle.h"
 #include "admin/install/node_setup.h"
 #include "admin/install/subprocess.h"
+#include "admin/provision/initialize.h"
 #include "admin/provision/secret_files.h"
 #include "common/base/file.h"
 #include "common/config/credentials.h"
 #include "common/config/node_config.h"
+#include "common/config/parity.h"
 #include "common/config/profile.h"
 #include "common/config/secret_watcher.h"
 #include "common/image/signing.h"
@@ -19,7 +21,6 @@
 namespace dyad::install {
 namespace {
 
-constexpr std::string_view secret_file_name = "secret";
 constexpr std::string_view token_file_name = "token";
 constexpr std::string_view certificate_file_name = "certificate.pem";
 // A serialized wire::ArrayConfig. It exists while an initialization is unfinished.
@@ -170,12 +171,20 @@ Status check_unchanged(const ArrayFile& file, wire::ArrayConfig config) {
   config.set_iqn(stored_config.iqn());
   *config.mutable_access() = stored_config.access();
   if (config.SerializeAsString() != stored_bytes) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "name, cache_size, cores or a controller's address has changed since {} was "
-                      "written: undo that edit, or start over as install.md describes",
-                      path);
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "name, cache_size, cores, parity or a controller's address has changed since {} was "
+        "written: undo that edit, or start over as install.md describes",
+        path);
   }
   return {};
+}
+
+// The enclosure's machine creates the store, since only it knows the size of block devices.
+Status check_store_possible(const ArrayFile& file, wire::ArrayConfig config) {
+  return file.drive_devices.empty()
+             ? add_initial_store(config, file.drive_bytes, /*block_device_count=*/0)
+             : check_parity_possible(file.parity_count, file.drive_devices.size());
 }
 
 std::vector<std::string> build_commit_arguments(const NodeSpec& node,
@@ -219,8 +228,9 @@ StatusOr<std::string> hash_current_secret(const std::string& directory) {
 
 Status start_initialization(const ArrayFile& file) {
   RETURN_IF_ERROR(image::load_trusted_keys(file.trusted_key_files).status());
-  ASSIGN_OR_RETURN(const wire::ArrayConfig config,
-                   build_initial_config(file.spec, fill_secure_random));
+  ASSIGN_OR_RETURN(wire::ArrayConfig config, build_initial_config(file.spec, fill_secure_random));
+  RETURN_IF_ERROR(set_parity_count(config, file.parity_count));
+  RETURN_IF_ERROR(check_store_possible(file, config));
   const bool is_repetition = file_exists(file.get_path(initial_config_file_name));
   RETURN_IF_ERROR(is_repetition ? check_unchanged(file, config) : write_new_array(file, config));
   ASSIGN_OR_RETURN(const std::string initial_config,

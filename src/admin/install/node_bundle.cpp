@@ -8,7 +8,9 @@
 namespace dyad::install {
 namespace {
 
-constexpr uint64_t format_version = 1;
+// Release 1.3.0 reads only the first. It can install a replacement, but would create no store.
+constexpr uint64_t replacement_format_version = 1;
+constexpr uint64_t new_array_format_version = 2;
 
 StatusOr<std::string> decode_base64(std::string_view text) {
   std::string bytes;
@@ -25,7 +27,8 @@ std::string format_node_bundle(const NodeBundle& bundle) {
   const auto add_line = [&](std::string_view key, const auto& literal) {
     text += fmt::format("{} = {}\n", key, literal);
   };
-  add_line("format_version", format_version);
+  add_line("format_version",
+           bundle.initial_config.empty() ? replacement_format_version : new_array_format_version);
   add_line("node", format_toml_string(bundle.node_name));
   add_line("secret", format_toml_string(bundle.secret));
   add_line("enclosure", format_toml_string(to_string(bundle.enclosure_address)));
@@ -44,7 +47,7 @@ std::string format_node_bundle(const NodeBundle& bundle) {
 
 StatusOr<NodeBundle> load_node_bundle(const std::string& path) {
   ASSIGN_OR_RETURN(const TomlTable file, TomlTable::load(path));
-  file.get_integer("format_version", format_version, format_version);
+  file.get_integer("format_version", replacement_format_version, new_array_format_version);
   NodeBundle bundle{
       .node_name = file.get_string("node"),
       .secret = file.get_string("secret"),

@@ -15,6 +15,7 @@
 #include "admin/provision/initialize.h"
 #include "common/boot/firmware_directory.h"
 #include "common/config/node_config.h"
+#include "common/format/versions.h"
 #include "common/image/image.h"
 #include "common/io/tcp_socket.h"
 
@@ -227,10 +228,15 @@ Status install_enclosure(const NodeBundle& bundle) {
   RETURN_IF_ERROR(grant_devices(bundle.drive_devices));
   RETURN_IF_ERROR(format_drives(bundle));
   RETURN_IF_ERROR(start_service("dyad-enclosure.service", bundle.data_directory));
-  const Status status = initialize_array(bundle.enclosure_address, bundle.secret, array_config);
-  return status.ok() ? Status()
-                     : make_error(status.code(), "{}; see 'journalctl -u dyad-enclosure'",
-                                  get_message(status));
+  const auto add_store = [&](uint64_t drive_bytes, wire::ArrayConfig& new_config) {
+    return add_initial_store(new_config, drive_bytes, bundle.drive_devices.size());
+  };
+  Status status =
+      initialize_array(bundle.enclosure_address, bundle.secret, array_config, add_store);
+  return status.ok() || absl::IsInvalidArgument(status)
+             ? status
+             : make_error(status.code(), "{}; see 'journalctl -u dyad-enclosure'",
+                          get_message(status));
 }
 
 // A replacement that cannot read the format level fetches its partner's firmware. In a new array,
@@ -239,17 +245,16 @@ Status check_initial_firmware(const NodeBundle& bundle, const std::string& image
   if (bundle.initial_config.empty()) {
     return {};
   }
-  ASSIGN_OR_RETURN(const wire::ArrayConfig array_config, parse_initial_config(bundle));
   ASSIGN_OR_RETURN(const std::string contents, read_file(image_path, image::max_image_bytes));
   const StatusOr<image::Image> firmware = image::parse_image(contents);
   if (!firmware.ok()) {
     return make_input_error("cannot install {}: {}", image_path, get_message(firmware.status()));
   }
-  if (!image::can_read_level(firmware->manifest, array_config.format_level())) {
+  if (!image::can_read_level(firmware->manifest, format_levels.max)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "firmware {} in {} cannot read the new array's format level {}: use the "
                       "package and firmware of the machine that runs 'dyad init'",
-                      firmware->manifest.version(), image_path, array_config.format_level());
+                      firmware->manifest.version(), image_path, format_levels.max);
   }
   return {};
 }

@@ -1,6 +1,5 @@
 #include "common/boot/package_image.h"
 
-#include "common/format/versions.h"
 #include "common/image/image.h"
 
 namespace dyad::supervisor {
@@ -8,7 +7,6 @@ namespace dyad::supervisor {
 wire::FirmwareImage make_package_image() {
   wire::FirmwareImage image = image::get_build_manifest();
   image.set_id(std::string(package_image_id));
-  image.set_max_format_level(implemented_format_levels.max);
   return image;
 }
 

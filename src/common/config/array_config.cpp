@@ -6,7 +6,7 @@
 
 #include "common/config/names.h"
 #include "common/config/secret_sealer.h"
-#include "common/format/versions.h"
+#include "common/format/features.h"
 
 namespace dyad {
 namespace {
@@ -57,7 +57,7 @@ std::string format_uuid(const std::string& uuid) {
 StatusOr<wire::ArrayConfig> build_initial_config(const ArraySpec& spec, RandomSource fill_random) {
   RETURN_IF_ERROR(validate_name("array", spec.name));
   wire::ArrayConfig config;
-  config.set_format_level(format_levels.max);
+  config.set_format_level(get_feature_level(Feature::store) - 1);
   config.set_name(spec.name);
   config.set_uuid(generate_uuid(fill_random));
   config.set_nqn("nqn.2014-08.org.nvmexpress:uuid:" + format_uuid(config.uuid()));

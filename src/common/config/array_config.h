@@ -55,6 +55,7 @@ std::string generate_uuid(RandomSource fill_random);
 std::string format_uuid(const std::string& uuid);
 
 // Returns a configuration without volumes or hosts, with a new UUID, NQN and IQN.
+// The result has format level 3, until create_store raises it.
 StatusOr<wire::ArrayConfig> build_initial_config(const ArraySpec& spec, RandomSource fill_random);
 
 // Returns the transaction that stores `config` in an enclosure that has never had a transaction.

@@ -47,6 +47,11 @@ StatusOr<Profile> load_profile(const std::string& location) {
   return profile;
 }
 
+StatusOr<std::string> resolve_secret_path(const std::string& location) {
+  ASSIGN_OR_RETURN(const std::string path, resolve_profile_path(location));
+  return path.substr(0, path.rfind('/') + 1).append(secret_file_name);
+}
+
 Status save_profile(const std::string& path, const Profile& profile) {
   std::string text = fmt::format(
       "nqn = {}\ncertificate_file = {}\ntoken_file = {}\n", format_toml_string(profile.nqn),

@@ -10,6 +10,8 @@ namespace dyad {
 
 // The name of the profile in a lab directory.
 constexpr std::string_view profile_file_name = "profile.toml";
+// The operator's copy of the array secret, which `dyad init` and the lab write beside the profile.
+constexpr std::string_view secret_file_name = "secret";
 
 // What a client needs to reach one array. Relative paths behave as in common/config/node_config.h.
 struct Profile {
@@ -27,6 +29,8 @@ struct Profile {
 // `location` is the value of --array: a profile or a lab directory. If it is empty, the
 // environment variable DYAD_ARRAY is used.
 StatusOr<Profile> load_profile(const std::string& location);
+// Returns the path of the array secret beside that profile. The file need not exist.
+StatusOr<std::string> resolve_secret_path(const std::string& location);
 Status save_profile(const std::string& path, const Profile& profile);
 
 }  // namespace dyad

@@ -5,6 +5,7 @@
 
 #include "common/config/cipher.h"
 #include "common/config/field_checks.h"
+#include "common/config/parity.h"
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
 #include "common/format/volume_shard.h"
@@ -70,11 +71,7 @@ Status validate_drives(const wire::StoreConfig& store) {
     RETURN_IF_ERROR(check_range("device_index", drive.device_index(), 0, drive_count - 1));
     RETURN_IF_ERROR(check_range("incarnation", drive.incarnation(), 0, UINT16_MAX));
   }
-  if (store.geometry().parity_count() != 0 && count_devices(store) < min_parity_device_count) {
-    return make_input_error("parity needs {} devices, but the drives are on {}: choose parity = 0",
-                            min_parity_device_count, count_devices(store));
-  }
-  return {};
+  return check_parity_possible(store.geometry().parity_count(), count_devices(store));
 }
 
 Status validate_store_extent(const wire::StoreConfig& store, const wire::ExtentConfig& extent,

@@ -7,6 +7,7 @@
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
 #include "common/format/volume_shard.h"
+#include "common/protocol/drive_use.h"
 
 namespace dyad {
 namespace {
@@ -147,8 +148,22 @@ std::string generate_family_key(RandomSource fill_random) {
 
 }  // namespace
 
+StoreSpec build_store_spec(uint64_t drive_bytes, size_t block_device_count) {
+  if (block_device_count == 0) {
+    return {.drive_bytes = drive_bytes};
+  }
+  StoreSpec spec{.drive_bytes = subtract_saturating(drive_bytes, store_copy_area_bytes)};
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    spec.device_indexes.push_back(index % block_device_count);
+  }
+  return spec;
+}
+
 Status create_store(wire::ArrayConfig& config, const StoreSpec& spec) {
-  const StoreGeometry geometry = spec.geometry.value_or(StoreGeometry::choose(spec.drive_bytes));
+  StoreGeometry geometry = spec.geometry.value_or(StoreGeometry::choose(spec.drive_bytes));
+  if (config.no_parity()) {
+    geometry.parity_count = 0;
+  }
   RETURN_IF_ERROR(geometry.validate());
   wire::ArrayConfig result = config;
   result.set_format_level(get_feature_level(Feature::store));

@@ -15,8 +15,12 @@ struct StoreSpec {
   bool allows_overcommitment = false;
 };
 
+// Returns the spec for all the space of an enclosure whose table has `drive_bytes`.
+// `block_device_count` is 0 for drive files.
+StoreSpec build_store_spec(uint64_t drive_bytes, size_t block_device_count);
+
 // Raises `config` to format level 4, and adds two partitions for each shard, with their first
-// regions. Volumes that are created later are in the store.
+// regions. Volumes that are created later are in the store. See also common/config/parity.h.
 Status create_store(wire::ArrayConfig& config, const StoreSpec& spec);
 
 // Fails with kResourceExhausted if sizes of `total_bytes` need overcommitment, and that is off.

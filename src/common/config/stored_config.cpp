@@ -54,7 +54,7 @@ StatusOr<wire::ArrayConfig> decode_stored_config(const std::string& value) {
   wire::ArrayConfig config;
   bool is_parsed = config.ParseFromString(value);
   if (is_parsed && has_feature(config.format_level(), Feature::store) &&
-      implemented_format_levels.contains(config.format_level())) {
+      format_levels.contains(config.format_level())) {
     const uint32_t format_level = config.format_level();
     const std::string nested_value = std::move(*config.mutable_nested_config());
     is_parsed = config.ParseFromString(nested_value) && config.format_level() == format_level;

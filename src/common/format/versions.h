@@ -17,12 +17,8 @@ constexpr VersionRange mirror_protocol_versions{.min = 5, .max = 5};
 
 // The format level covers the system volume, recovery records, the journal and the cache file.
 // common/format/features.h lists what each level adds.
-constexpr VersionRange format_levels{.min = 1, .max = 3};
+constexpr VersionRange format_levels{.min = 1, .max = 4};
 // A rollback lowers the format level no further. Lower levels only open and activate.
 constexpr uint32_t min_rollback_format_level = 3;
-
-// This build also has format level 4, which may still change. Only the manifest of level-4.img
-// offers it, so no other image creates or activates it (journal/decisions/partition-ownership.md).
-constexpr VersionRange implemented_format_levels{.min = format_levels.min, .max = 4};
 
 }  // namespace dyad

@@ -198,9 +198,6 @@ StatusOr<std::string> pack_image(std::string_view description, std::string_view 
   if (!options.version.empty()) {
     json["version"] = options.version;
   }
-  if (options.max_format_level != 0) {
-    json["max_format_level"] = options.max_format_level;
-  }
   json["substitute"] = options.substitute;
   json["program_bytes"] = program.size();
   json["program_sha256"] = compute_sha256(program);

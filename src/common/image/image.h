@@ -28,7 +28,6 @@ std::string describe_build(bool has_components = false);
 struct PackOptions {
   std::string version;  // If not empty, it replaces the description's.
   bool substitute = false;
-  uint32_t max_format_level = 0;  // If not 0, it replaces the description's.
 };
 
 // Returns an image whose manifest has the members of `description`, a JSON object.

@@ -94,8 +94,6 @@ int run_program(int argc, char** argv) {
   pack->add_option("--describe-with", arguments.describing_program_path,
                    "Take the manifest from this program's --describe instead");
   pack->add_option("--firmware-version", arguments.pack_options.version, "Override the version");
-  pack->add_option("--max-format-level", arguments.pack_options.max_format_level,
-                   "Override the highest format level, for one that is not released");
   pack->add_flag("--substitute", arguments.pack_options.substitute,
                  "Mark the image as a substitute for a previous release");
 

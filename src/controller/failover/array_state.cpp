@@ -136,8 +136,8 @@ StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange rea
 
 Status check_transaction_result(const ArrayState& state, const ReservationTransaction& transaction,
                                 SecretSealer sealer) {
-  const StatusOr<ArrayState> result = decode_array_state(apply_transaction(state, transaction),
-                                                         implemented_format_levels, state, sealer);
+  const StatusOr<ArrayState> result =
+      decode_array_state(apply_transaction(state, transaction), format_levels, state, sealer);
   const Status status = result.ok() ? check_stored_formats(*result) : result.status();
   return status.ok() ? status
                      : make_input_error("no controller could boot after this change: {}",

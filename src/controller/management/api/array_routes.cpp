@@ -2,6 +2,7 @@
 
 #include "common/config/array_config.h"
 #include "common/config/node_config.h"
+#include "common/config/parity.h"
 #include "controller/management/api/access_control.h"
 #include "controller/management/api/documents.h"
 #include "controller/management/api/health.h"
@@ -90,10 +91,15 @@ StatusOr<Json> handle_get_pool(RequestContext& context, const std::string&) {
 }
 
 StatusOr<Json> handle_set_pool(RequestContext& context, const std::string& name) {
-  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"overcommit"}));
-  ASSIGN_OR_RETURN(const bool is_allowed, fields.get_value<bool>("overcommit"));
-  RETURN_IF_ERROR(context.update_config([is_allowed](const ArrayView&, wire::ArrayConfig& config) {
-    return set_overcommitment(config, is_allowed);
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"overcommit", "parity"}));
+  ASSIGN_OR_RETURN(const auto parity_count, fields.get_optional_value<uint64_t>("parity"));
+  ASSIGN_OR_RETURN(const auto is_allowed, fields.get_optional_value<bool>("overcommit"));
+  if (!parity_count && !is_allowed) {
+    return make_input_error("expected the field 'overcommit' or 'parity'");
+  }
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
+    RETURN_IF_ERROR(parity_count ? set_parity_count(config, *parity_count) : Status());
+    return is_allowed ? set_overcommitment(config, *is_allowed) : Status();
   }));
   return handle_get_pool(context, name);
 }

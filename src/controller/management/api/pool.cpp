@@ -4,6 +4,7 @@
 
 #include "common/base/units.h"
 #include "common/config/drive_edits.h"
+#include "common/config/parity.h"
 #include "controller/control_plane/drive_health.h"
 #include "controller/control_plane/lost_blocks.h"
 #include "controller/management/api/health.h"
@@ -116,7 +117,7 @@ Json describe_pool(const ArrayView& view) {
           {"tolerated_drive_failures", pool.tolerated_drive_failure_count},
           {"rebuild", describe_rebuild(view)},
           {"scrub", describe_scrub(view.config->store())},
-          {"parity", view.config->store().geometry().parity_count()},
+          {"parity", get_parity_count(*view.config)},
           {"overcommit", view.config->store().overcommit()}};
 }
 

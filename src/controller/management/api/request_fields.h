@@ -39,6 +39,11 @@ class RequestFields {
     return std::get<T>(field->second);
   }
 
+  template <typename T>
+  StatusOr<std::optional<T>> get_optional_value(const std::string& name) const {
+    return contains(name) ? StatusOr<std::optional<T>>(get_value<T>(name)) : std::optional<T>();
+  }
+
   StatusOr<std::optional<Slot>> get_optional_slot(const std::string& name) const;
 
   // Returns " name=value" for each field, except one whose name contains "secret".

@@ -4,6 +4,8 @@
 #include "controller/management/api/documents.h"
 #include "controller/management/api/routes.h"
 #include "controller/management/upgrade/agent.h"
+#include "controller/management/upgrade/assignment.h"
+#include "controller/management/upgrade/secret_copy.h"
 
 namespace dyad::api {
 namespace {
@@ -16,6 +18,7 @@ struct CommandArguments {
   upgrade::ClientOptions client_options;
   wire::FirmwareImage image;
   const upgrade::FormatConverter* converter = nullptr;
+  Status secret_copy_status;
 };
 
 using Command = Status (*)(const ArrayView&, const CommandArguments&, State&);
@@ -118,15 +121,27 @@ StatusOr<Json> handle_rollback(RequestContext& context, const std::string&) {
 StatusOr<Json> handle_activate(RequestContext& context, const std::string&) {
   const auto command = [](const ArrayView& view, const CommandArguments& arguments, State& state) {
     RETURN_IF_ERROR(upgrade::start_activation(view, arguments.converter, state));
+    if (upgrade::needs_secret_copy(
+            view.config->format_level(),
+            upgrade::get_assigned_image(state, Slot::a).max_format_level())) {
+      RETURN_IF_ERROR(arguments.secret_copy_status);
+    }
     // An activation that does not raise the format level has no steps.
     if (state.step() != State::IDLE) {
       state.set_pause_step(arguments.roll_options.pause_step);
     }
     return Status();
   };
-  ASSIGN_OR_RETURN(const RequestFields fields,
-                   context.read_fields({"pause_at", "if_revision", "note"}));
+  ASSIGN_OR_RETURN(
+      const RequestFields fields,
+      context.read_fields({"pause_at", "if_revision", "note", upgrade::secret_check_field}));
   ASSIGN_OR_RETURN(CommandArguments arguments, get_arguments(fields));
+  ASSIGN_OR_RETURN(const std::string check_value,
+                   fields.get_value<std::string>(upgrade::secret_check_field, ""));
+  ASSIGN_OR_RETURN(const ArraySecret secret,
+                   context.call_agent<StatusOr<ArraySecret>>(
+                       [](Agent& agent, auto on_done) { on_done(agent.get_secret()); }));
+  arguments.secret_copy_status = upgrade::verify_secret_copy(secret, check_value);
   return run_command(context, std::move(arguments), command);
 }
 

@@ -28,6 +28,7 @@ class Agent {
 
   UpgradeStatus get_status() const;
   const FormatConverter* get_format_converter() const { return options_.format_converter; }
+  const ArraySecret& get_secret() const { return options_.secret; }
 
   // Verifies an uploaded image and stores it on this controller. Nothing moves.
   void stage_image(std::string contents, Callback<void(StatusOr<wire::FirmwareImage>)> on_done);

@@ -186,8 +186,7 @@ Obstacles check_upgrade(const ArrayView& view, const FormatConverter* converter,
 Obstacles check_level_rise(const ArrayView& view, const FormatConverter* converter,
                            uint32_t level) {
   Obstacles obstacles = check_machines(view, level);
-  if (obstacles.empty() && level > view.config->format_level() &&
-      implemented_format_levels.contains(level)) {
+  if (obstacles.empty() && level > view.config->format_level() && format_levels.contains(level)) {
     if (const Status status = check_conversion(view, converter, level); !status.ok()) {
       obstacles.push_back(
           {"conversion_refused", std::string(get_message(status)), "correct that first"});

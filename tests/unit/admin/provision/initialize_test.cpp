@@ -10,6 +10,8 @@
 namespace dyad {
 namespace {
 
+constexpr auto keep_config = [](uint64_t, wire::ArrayConfig&) { return Status(); };
+
 constexpr const char* secret = "0123456789abcdef";
 
 class Initialization : public testing::Test {
@@ -38,16 +40,17 @@ class Initialization : public testing::Test {
 
 TEST_F(Initialization, NeverOverwritesAnotherArray) {
   const wire::ArrayConfig config = api::build_test_config();
-  ASSERT_OK(initialize_array(server_->get_endpoint(), secret, config));
-  EXPECT_ERROR(initialize_array(server_->get_endpoint(), secret, api::build_test_config()),
-               "already holds an array");
-  EXPECT_OK(initialize_array(server_->get_endpoint(), secret, config));
+  ASSERT_OK(initialize_array(server_->get_endpoint(), secret, config, keep_config));
+  EXPECT_ERROR(
+      initialize_array(server_->get_endpoint(), secret, api::build_test_config(), keep_config),
+      "already holds an array");
+  EXPECT_OK(initialize_array(server_->get_endpoint(), secret, config, keep_config));
 }
 
 TEST_F(Initialization, DoesNotRetryWithAWrongSecret) {
-  EXPECT_ERROR(
-      initialize_array(server_->get_endpoint(), "another secret", api::build_test_config(), 24h),
-      "different array secret");
+  EXPECT_ERROR(initialize_array(server_->get_endpoint(), "another secret", api::build_test_config(),
+                                keep_config, 24h),
+               "different array secret");
 }
 
 }  // namespace

@@ -132,8 +132,8 @@ TEST_F(StoreEdits, UsableCapacityExcludesParityOneDeviceWorkingSpaceAndThreeCach
   EXPECT_EQ(*compute_capacity(5, 2), get_expected_bytes(8 * shared_bytes));
   constexpr uint64_t narrow_shared_bytes = shared_bytes + 4 * (2 * mib - 2 * mib * 10 / 12);
   EXPECT_EQ(*compute_capacity(1, 0), get_expected_bytes(24 * narrow_shared_bytes));
-  EXPECT_EQ(get_message(compute_capacity(4, 2).status()),
-            "parity needs 5 devices, but the drives are on 4: choose parity = 0");
+  EXPECT_TRUE(get_message(compute_capacity(4, 2).status())
+                  .starts_with("parity needs 5 devices, and the enclosure has 4"));
 }
 
 TEST_F(StoreEdits, SizesExceedTheUsableCapacityOnlyWithOvercommitment) {

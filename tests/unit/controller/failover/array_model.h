@@ -176,7 +176,7 @@ class ArrayModel {
   }
 
   void decode_table() {
-    state_ = decode_array_state(table_, implemented_format_levels, state_, sealer_).value();
+    state_ = decode_array_state(table_, format_levels, state_, sealer_).value();
   }
 
   Observations observe(Slot slot) {
