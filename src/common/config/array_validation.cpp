@@ -85,8 +85,9 @@ Status validate_layout(const wire::ArrayConfig& config, const wire::VolumeConfig
   RETURN_IF_ERROR(
       check_multiple("journal_record_capacity", capacity, journal_capacity_granularity));
   RETURN_IF_ERROR(check_range("layout", volume.layout(), 0, wire::VolumeConfig::Layout_MAX));
+  RETURN_IF_ERROR(has_family(volume) ? validate_store_volume(config, volume) : Status());
   if (is_in_store(volume)) {
-    return validate_store_volume(config, volume);
+    return {};
   }
   if (!volume.metadata_extents().empty()) {
     RETURN_IF_ERROR(add_context(

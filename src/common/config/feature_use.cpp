@@ -68,8 +68,6 @@ Users list_users(const wire::ArrayConfig& config, Feature feature) {
                           [](const wire::HostConfig& host) { return !host.luns().empty(); });
     case Feature::stable_port_indexes:
       return list_controllers_with_port_gaps(config);
-    case Feature::store:
-      return config.has_store() ? Users{"the array"} : Users();
     case Feature::read_only_mappings:
       return select_users("host", config.hosts(), [&](const wire::HostConfig& host) {
         return has_read_only_mapping(config, host);
@@ -78,6 +76,7 @@ Users list_users(const wire::ArrayConfig& config, Feature feature) {
       return select_users("volume", config.volumes(), [](const wire::VolumeConfig& volume) {
         return get_host_reservations(volume).unit_reservation.has_value();
       });
+    case Feature::store:            // A rollback converts its volumes back.
     case Feature::pattern_records:  // The configuration shows no use of these.
     case Feature::compare_and_write:
     case Feature::page_checksums:

@@ -175,6 +175,18 @@ uint64_t compute_usable_bytes(const wire::ArrayConfig& config) {
   return round_down(remaining_bytes * usable_percent / 100, page_bytes);
 }
 
+uint64_t compute_required_drive_bytes(const wire::ArrayConfig& config, uint64_t data_bytes) {
+  const wire::StoreConfig& store = config.store();
+  const uint64_t shared_bytes = compute_shared_drive_bytes(store);
+  const uint64_t gross_bytes =
+      data_bytes / usable_percent * 100 + reserved_cache_count * config.cache_bytes();
+  const double data_drive_count =
+      static_cast<double>(std::max<uint64_t>(compute_data_bytes(store), 1)) /
+      static_cast<double>(std::max<uint64_t>(shared_bytes, 1));
+  return store.drive_bytes() - shared_bytes +
+         static_cast<uint64_t>(static_cast<double>(gross_bytes) / data_drive_count);
+}
+
 size_t count_spare_regions(const wire::ArrayConfig& config) {
   const wire::StoreConfig& store = config.store();
   const StoreGeometry geometry = get_store_geometry(store);
@@ -236,7 +248,9 @@ Status validate_store_volume(const wire::ArrayConfig& config, const wire::Volume
     return make_input_error("family_id={} is unknown", volume.family_id());
   }
   RETURN_IF_ERROR(check_range("version_id", volume.version_id(), 1, UINT32_MAX));
-  RETURN_IF_ERROR(check_range("extent_count", list_volume_extents(volume).size(), 0, 0));
+  if (is_in_store(volume)) {
+    RETURN_IF_ERROR(check_range("extent_count", list_volume_extents(volume).size(), 0, 0));
+  }
   const wire::PartitionConfig& partition = *find_partition(config.store(), family->partition_id());
   if (volume.preferred_slot() != partition.preferred_slot() ||
       get_volume_shard_index(volume.id(), config.shard_count()) !=

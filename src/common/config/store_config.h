@@ -3,7 +3,8 @@
 //
 // Invariants, which validate_array_config checks:
 // - A volume in the store belongs to one family, and a family to one partition.
-// - Such a volume has the shard and the preferred slot of its partition (rule S1), and no extents.
+// - Such a volume has the shard and the preferred slot of its partition (rule S1). It has no
+//   extents, unless it is being converted.
 // - Root extents and regions are aligned to allocation units, and overlap no other extent.
 #pragma once
 
@@ -23,6 +24,16 @@ constexpr uint32_t min_parity_device_count = 5;
 inline bool is_in_store(const wire::VolumeConfig& volume) {
   return volume.layout() == wire::VolumeConfig::STORE;
 }
+// These three also cover the volumes that are being converted (docs/conversion.md).
+inline bool has_family(const wire::VolumeConfig& volume) {
+  return volume.layout() != wire::VolumeConfig::HOME;
+}
+inline bool is_converting(const wire::VolumeConfig& volume) {
+  return has_family(volume) && !is_in_store(volume);
+}
+inline bool is_served_from_store(const wire::VolumeConfig& volume) {
+  return is_in_store(volume) || volume.layout() == wire::VolumeConfig::TO_HOME;
+}
 
 inline bool is_deleted(const wire::VolumeConfig& volume) { return volume.has_deletion(); }
 // Returns the volumes that have reservations: config.volumes(), then the deleted ones.
@@ -38,7 +49,7 @@ uint32_t count_devices(const wire::StoreConfig& store);
 const wire::PartitionConfig* find_partition(const wire::StoreConfig& store, PartitionId id);
 const wire::FamilyConfig* find_family(const wire::StoreConfig& store, uint32_t family_id);
 
-// `volume` must be in the store of the valid `config`.
+// `volume` must have a family in the valid `config`.
 PartitionId get_partition_id(const wire::ArrayConfig& config, const wire::VolumeConfig& volume);
 
 // Returns the extents of the partition's reservation: the root extent, then the regions.
@@ -47,6 +58,8 @@ std::vector<Extent> list_partition_extents(const wire::PartitionConfig& partitio
 // Returns the total size of volumes that the store can hold: 80% of what parity, the spare space
 // for one device, the partitions' working space and the reserve for a takeover leave.
 uint64_t compute_usable_bytes(const wire::ArrayConfig& config);
+// Returns how much of each drive the store needs for a usable capacity of `data_bytes`.
+uint64_t compute_required_drive_bytes(const wire::ArrayConfig& config, uint64_t data_bytes);
 // Returns how many regions no partition gets until a drive has failed, so that a rebuild has room.
 // It is 0 unless the pool is overcommitted: the usable capacity already leaves that space.
 size_t count_spare_regions(const wire::ArrayConfig& config);

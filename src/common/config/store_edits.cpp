@@ -93,7 +93,7 @@ std::vector<PlacementCandidate> list_candidates(const wire::ArrayConfig& config,
                           .free_bytes = static_cast<double>(load.free_bytes)});
   }
   for (const wire::VolumeConfig& volume : config.volumes()) {
-    if (is_in_store(volume)) {
+    if (has_family(volume)) {
       ++candidates[get_partition_id(config, volume) - first_partition_id].volume_count;
     }
   }
@@ -195,9 +195,8 @@ Status check_capacity(const wire::ArrayConfig& config, uint64_t total_bytes) {
 
 Status set_overcommitment(wire::ArrayConfig& config, bool is_allowed) {
   if (!config.has_store()) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "the pool's settings need format level {}, and the array is at level {}",
-                      get_feature_level(Feature::store), config.format_level());
+    config.set_accepts_overcommitment(is_allowed);
+    return {};
   }
   if (!is_allowed && sum_volume_bytes(config) > compute_usable_bytes(config)) {
     return make_error(StatusCode::kFailedPrecondition,
@@ -208,6 +207,17 @@ Status set_overcommitment(wire::ArrayConfig& config, bool is_allowed) {
   }
   config.mutable_store()->set_overcommit(is_allowed);
   return {};
+}
+
+void create_family(wire::ArrayConfig& config, wire::VolumeConfig& volume, uint32_t family_id,
+                   PartitionId partition_id, RandomSource fill_random) {
+  wire::FamilyConfig& family = *config.mutable_store()->add_families();
+  family.set_id(family_id);
+  family.set_partition_id(partition_id);
+  family.set_key(generate_family_key(fill_random));
+  family.set_key_check_value(compute_key_check_value(family.key()));
+  volume.set_family_id(family_id);
+  volume.set_version_id(1);
 }
 
 Status add_family(wire::ArrayConfig& config, wire::VolumeConfig& volume, std::optional<Slot> slot,
@@ -225,16 +235,9 @@ Status add_family(wire::ArrayConfig& config, wire::VolumeConfig& volume, std::op
     move_partition(config, chosen->partition->id(), *slot);
     set_partition_pinned(config, chosen->partition->id(), true);
   }
-  wire::FamilyConfig& family = *config.mutable_store()->add_families();
-  family.set_id(chosen->volume_id);
-  family.set_partition_id(chosen->partition->id());
-  family.set_key(generate_family_key(fill_random));
-  family.set_key_check_value(compute_key_check_value(family.key()));
-
+  create_family(config, volume, chosen->volume_id, chosen->partition->id(), fill_random);
   volume.set_id(chosen->volume_id);
   volume.set_layout(wire::VolumeConfig::STORE);
-  volume.set_family_id(family.id());
-  volume.set_version_id(1);
   volume.set_preferred_slot(chosen->partition->preferred_slot());
   return {};
 }
@@ -268,7 +271,7 @@ void move_partition(wire::ArrayConfig& config, PartitionId id, Slot preferred_sl
   for (auto* volumes :
        {config.mutable_volumes(), config.mutable_store()->mutable_deleted_volumes()}) {
     for (wire::VolumeConfig& volume : *volumes) {
-      if (is_in_store(volume) && get_partition_id(config, volume) == id) {
+      if (has_family(volume) && get_partition_id(config, volume) == id) {
         volume.set_preferred_slot(slot_index);
       }
     }

@@ -25,6 +25,7 @@ Status create_store(wire::ArrayConfig& config, const StoreSpec& spec);
 
 // Fails with kResourceExhausted if sizes of `total_bytes` need overcommitment, and that is off.
 Status check_capacity(const wire::ArrayConfig& config, uint64_t total_bytes);
+// Without a store, it decides whether an activation may create an overcommitted one.
 Status set_overcommitment(wire::ArrayConfig& config, bool is_allowed);
 
 // What the controllers have last measured.
@@ -34,6 +35,9 @@ struct PartitionLoad {
 };
 using PartitionLoads = std::map<PartitionId, PartitionLoad>;
 
+// Adds a family with a new key for `volume`. `family_id` is above all others.
+void create_family(wire::ArrayConfig& config, wire::VolumeConfig& volume, uint32_t family_id,
+                   PartitionId partition_id, RandomSource fill_random);
 // Chooses a partition for the new `volume`, and adds a family with a new key. It sets the volume's
 // store fields and preferred slot, and raises its ID to one of the partition's shard. `slot` pins
 // it.

@@ -8,7 +8,6 @@
 #include "common/protocol/enclosure.pb.h"
 
 namespace dyad {
-namespace {
 
 std::string encode_drive_use(const wire::ArrayConfig& config) {
   const wire::StoreConfig& store = config.store();
@@ -25,8 +24,6 @@ std::string encode_drive_use(const wire::ArrayConfig& config) {
   }
   return use.SerializeAsString();
 }
-
-}  // namespace
 
 std::string encode_stored_config(const wire::ArrayConfig& config) {
   if (!has_feature(config.format_level(), Feature::store) || !config.nested_config().empty()) {

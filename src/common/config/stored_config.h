@@ -10,6 +10,9 @@
 
 namespace dyad {
 
+// Returns the value of ArrayConfig.drive_use for `config`, which has a store.
+std::string encode_drive_use(const wire::ArrayConfig& config);
+
 // `config` has the stored form of secret_sealer.h.
 std::string encode_stored_config(const wire::ArrayConfig& config);
 

@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "common/base/units.h"
+#include "common/config/feature_use.h"
 #include "common/config/luns.h"
 #include "common/config/names.h"
 #include "common/config/volume_deletion.h"
@@ -92,20 +93,6 @@ Status grow_metadata_extents(wire::VolumeConfig& volume, std::vector<Extent>& fr
       fmt::format("the metadata of volume '{}'", volume.name()), /*should_merge=*/false);
 }
 
-// Extends the extents of `volume`, which is new or a copy, until they cover its size.
-Status allocate_extents(const wire::ArrayConfig& config, uint64_t drive_bytes,
-                        wire::VolumeConfig& volume) {
-  std::vector<Extent> free_extents = list_free_extents(config, drive_bytes, stripe_unit_bytes);
-  RETURN_IF_ERROR(
-      grow_extents(*volume.mutable_extents(),
-                   get_required_extent_bytes(volume.size_bytes(), volume.journal_record_capacity()),
-                   free_extents, fmt::format("volume '{}'", volume.name())));
-  // Even while a rollback is pending, since it may be withdrawn.
-  return has_feature(config.format_level(), Feature::page_checksums)
-             ? grow_metadata_extents(volume, free_extents)
-             : Status();
-}
-
 // A host that missed a deletion could take a new volume with the same NSID for the old one. So this
 // returns an NSID that was never used, if there is one.
 uint32_t allocate_nsid(wire::ArrayConfig& config) {
@@ -177,6 +164,8 @@ std::vector<Extent> list_allocated_extents(const wire::ArrayConfig& config) {
 
 std::vector<Extent> list_free_extents(const wire::ArrayConfig& config, uint64_t drive_bytes,
                                       uint64_t alignment_bytes) {
+  // On block devices, the enclosure keeps its copies behind the store's part.
+  drive_bytes = config.has_store() ? config.store().drive_bytes() : drive_bytes;
   std::vector<Extent> allocated_extents = list_allocated_extents(config);
   allocated_extents.push_back({.offset_bytes = drive_bytes});
   std::vector<Extent> free_extents;
@@ -259,6 +248,19 @@ void assign_new_volume_luns(wire::ArrayConfig& config, const wire::VolumeConfig&
   }
 }
 
+Status allocate_extents(const wire::ArrayConfig& config, uint64_t drive_bytes,
+                        wire::VolumeConfig& volume) {
+  std::vector<Extent> free_extents = list_free_extents(config, drive_bytes, stripe_unit_bytes);
+  RETURN_IF_ERROR(
+      grow_extents(*volume.mutable_extents(),
+                   get_required_extent_bytes(volume.size_bytes(), volume.journal_record_capacity()),
+                   free_extents, fmt::format("volume '{}'", volume.name())));
+  // Even while a rollback is pending, since it may be withdrawn.
+  return has_feature(config.format_level(), Feature::page_checksums)
+             ? grow_metadata_extents(volume, free_extents)
+             : Status();
+}
+
 Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const VolumeSpec& spec,
                      RandomSource fill_random) {
   RETURN_IF_ERROR(validate_name("volume", spec.name));
@@ -274,9 +276,11 @@ Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const Volu
       static_cast<uint32_t>(spec.preferred_slot.value_or(choose_preferred_slot(config))));
   volume.set_journal_record_capacity(
       spec.journal_record_capacity.value_or(choose_journal_record_capacity(config.cache_bytes())));
-  RETURN_IF_ERROR(config.has_store() ? add_family(config, volume, spec.preferred_slot,
-                                                  spec.partition_loads, fill_random)
-                                     : allocate_extents(config, drive_bytes, volume));
+  const bool uses_store =
+      config.has_store() && has_feature(get_usable_format_level(config), Feature::store);
+  RETURN_IF_ERROR(uses_store ? add_family(config, volume, spec.preferred_slot, spec.partition_loads,
+                                          fill_random)
+                             : allocate_extents(config, drive_bytes, volume));
   append_volume(config, std::move(volume));
   return {};
 }
@@ -301,10 +305,6 @@ Status resize_volume(wire::ArrayConfig& config, uint64_t drive_bytes, std::strin
 
 Status convert_volumes_to_level(wire::ArrayConfig& config, uint64_t drive_bytes,
                                 uint32_t format_level) {
-  if (has_feature(format_level, Feature::store) && !config.has_store()) {
-    return make_error(StatusCode::kFailedPrecondition, "only a new array can have format level {}",
-                      format_level);
-  }
   std::vector<Extent> free_extents = list_free_extents(config, drive_bytes, stripe_unit_bytes);
   auto volumes = config.volumes();
   for (wire::VolumeConfig& volume : volumes) {
@@ -346,7 +346,7 @@ JournalPoolLayout get_journal_pool_layout(const wire::ArrayConfig& config) {
 Status move_volume(wire::ArrayConfig& config, std::string_view name, Slot preferred_slot) {
   ASSIGN_OR_RETURN(const int index, find_volume_index(config, name));
   wire::VolumeConfig& volume = *config.mutable_volumes(index);
-  if (is_in_store(volume)) {
+  if (has_family(volume)) {
     move_partition(config, get_partition_id(config, volume), preferred_slot);
     set_partition_pinned(config, get_partition_id(config, volume), true);
   } else {
@@ -357,7 +357,7 @@ Status move_volume(wire::ArrayConfig& config, std::string_view name, Slot prefer
 
 Status unpin_volume(wire::ArrayConfig& config, std::string_view name) {
   ASSIGN_OR_RETURN(const wire::VolumeConfig* volume, find_volume(config, name));
-  if (!is_in_store(*volume)) {
+  if (!has_family(*volume)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "owner 'auto' needs format level 4: the load never moves volume '{}'", name);
   }
@@ -369,7 +369,7 @@ std::vector<std::string> list_volumes_moving_with(const wire::ArrayConfig& confi
                                                   const wire::VolumeConfig& volume) {
   std::vector<std::string> names;
   for (const wire::VolumeConfig& other : config.volumes()) {
-    if (is_in_store(volume) && is_in_store(other) && other.id() != volume.id() &&
+    if (has_family(volume) && has_family(other) && other.id() != volume.id() &&
         get_partition_id(config, other) == get_partition_id(config, volume)) {
       names.push_back(other.name());
     }

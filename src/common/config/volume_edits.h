@@ -66,6 +66,9 @@ Status check_new_volume(const wire::ArrayConfig& config, std::string_view name,
                         uint64_t size_bytes);
 void append_volume(wire::ArrayConfig& config, wire::VolumeConfig volume);
 void assign_new_volume_luns(wire::ArrayConfig& config, const wire::VolumeConfig& volume);
+// Extends the extents of `volume`, which is new or a copy, until they cover its size.
+Status allocate_extents(const wire::ArrayConfig& config, uint64_t drive_bytes,
+                        wire::VolumeConfig& volume);
 
 // Appends the volume to config.volumes(). `drive_bytes` is the size of each drive.
 Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const VolumeSpec& spec,

@@ -111,6 +111,15 @@ class PartitionPlanner {
   std::vector<Member> members_;
 };
 
+void remove_partitions(const ArrayState& state, wire::ArrayConfig config, Transition& transition) {
+  for (const auto& [partition_id, partition] : state.partitions) {
+    transition.transaction.removals.push_back(partition_id);
+    config.set_removed_partition_epoch(
+        std::max(config.removed_partition_epoch(), partition.reservation.epoch));
+  }
+  add_config(transition, state, config);
+}
+
 }  // namespace
 
 void add_partition_steps(const ArrayState& state, const Observations& self,
@@ -131,7 +140,8 @@ void add_partition_reservations(const ArrayState& state, const Observations& sel
   for (const wire::PartitionConfig& partition : config.store().partitions()) {
     const auto existing = state.partitions.find(partition.id());
     const bool is_new = existing == state.partitions.end();
-    Reservation reservation = is_new ? Reservation() : existing->second.reservation;
+    Reservation reservation = is_new ? Reservation{.epoch = config.removed_partition_epoch()}
+                                     : existing->second.reservation;
     reservation.extents = list_partition_extents(partition);
     const Holder holder = choose_first_holder(config, to_slot(partition.preferred_slot()), self);
     if (is_new || (extended_ids.contains(partition.id()) && !existing->second.is_serving &&
@@ -141,6 +151,9 @@ void add_partition_reservations(const ArrayState& state, const Observations& sel
     if (is_new || reservation != existing->second.reservation) {
       transition.transaction.updates[partition.id()] = std::move(reservation);
     }
+  }
+  if (!config.has_store() && !state.partitions.empty()) {
+    remove_partitions(state, config, transition);
   }
 }
 

@@ -192,6 +192,7 @@ std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& st
   }
   uint64_t array_id = 0;
   std::memcpy(&array_id, state.config->uuid().data(), sizeof(array_id));
+  array_id += state.config->removed_partition_epoch();  // No root of an earlier store counts.
   for (const auto& [id, partition] : state.partitions) {
     if (!partition.is_held_by(boot_id)) {
       continue;

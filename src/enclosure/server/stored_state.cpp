@@ -1,5 +1,7 @@
 #include "enclosure/server/stored_state.h"
 
+#include "common/format/features.h"
+
 namespace dyad::enclosure {
 
 void apply_update(const StateUpdate& update, StoredState& state) {
@@ -38,8 +40,12 @@ void apply_update(const StateUpdate& update, StoredState& state) {
 void derive_drive_use(StoredState& state) {
   state.drive_use = find_drive_use(state.table.reservations);
   if (state.drive_use) {
+    // After a rollback, firmware that knows no DriveUse must not allocate the copies' area.
+    const std::optional<uint32_t> level = find_format_level(state.table.reservations);
+    const bool is_rolled_back = level && !has_feature(*level, Feature::store);
+    const uint64_t used_bytes = state.drive_use->drive_sizes.back();
     state.table.drive_bytes =
-        std::max(state.table.drive_bytes, state.drive_use->drive_sizes.back());
+        is_rolled_back ? used_bytes : std::max(state.table.drive_bytes, used_bytes);
   }
 }
 

@@ -146,7 +146,10 @@ void ControllerNode::construct_firmware() {
       reactor, firmware_, [this] { handle_exit(ExitKind::restart, "booting another image"); });
   auto& agent = process.create_object<upgrade::Agent>(
       reactor, platform,
-      upgrade::AgentOptions{.secret = array_secret, .enclosure_endpoint = enclosure_endpoint_});
+      upgrade::AgentOptions{.secret = array_secret,
+                            .enclosure_endpoint = enclosure_endpoint_,
+                            .format_converter = &process.create_object<upgrade::FirmwareConverter>(
+                                array_options_.store)});
   controller_ = &process.create_object<Controller>(ControllerOptions{
       .slot = slot_,
       .enclosure_endpoint = enclosure_endpoint_,

@@ -25,12 +25,24 @@ constexpr std::string_view crashing_suffix = "-crashes";
 // common with the others. A spare may arrive with it.
 constexpr const char* outdated_version = "0.2.0";
 
+// As releases 2.0.0 and 1.3.0, these images end at format levels 4 and 3, whatever the array's is.
+constexpr const char* store_version = "2.0.0";
+constexpr const char* home_version = "0.3.0";
+
+inline uint32_t get_max_format_level(const std::string& version, const ArrayOptions& options) {
+  if (version == store_version) {
+    return store_format_level;
+  }
+  return version == home_version ? offered_format_level
+                                 : std::max(offered_format_level, options.format_level);
+}
+
 inline wire::FirmwareImage make_image(const std::string& version, const ArrayOptions& options) {
   if (version == outdated_version) {
     return upgrade::make_manifest(version, 1, 2);
   }
-  wire::FirmwareImage image = upgrade::make_manifest(
-      version, format_levels.min, std::max(offered_format_level, options.format_level));
+  wire::FirmwareImage image =
+      upgrade::make_manifest(version, format_levels.min, get_max_format_level(version, options));
   image.set_min_mirror_protocol(mirror_protocol_versions.min);
   image.set_max_mirror_protocol(mirror_protocol_versions.max);
   image.set_has_components(true);

@@ -108,17 +108,18 @@ std::string_view judge_health(const ArrayView& view) {
 
 Json describe_pool(const ArrayView& view) {
   const PoolStatus pool = get_pool_status(view);
-  return {{"raw_bytes", pool.raw_bytes},
-          {"usable_bytes", pool.usable_bytes},
-          {"provisioned_bytes", pool.provisioned_bytes},
-          {"used_bytes", pool.used_bytes},
-          {"snapshot_bytes", 0},
-          {"unconverted_bytes", pool.unconverted_bytes},
-          {"tolerated_drive_failures", pool.tolerated_drive_failure_count},
-          {"rebuild", describe_rebuild(view)},
-          {"scrub", describe_scrub(view.config->store())},
-          {"parity", get_parity_count(*view.config)},
-          {"overcommit", view.config->store().overcommit()}};
+  return {
+      {"raw_bytes", pool.raw_bytes},
+      {"usable_bytes", pool.usable_bytes},
+      {"provisioned_bytes", pool.provisioned_bytes},
+      {"used_bytes", pool.used_bytes},
+      {"snapshot_bytes", 0},
+      {"unconverted_bytes", pool.unconverted_bytes},
+      {"tolerated_drive_failures", pool.tolerated_drive_failure_count},
+      {"rebuild", describe_rebuild(view)},
+      {"scrub", describe_scrub(view.config->store())},
+      {"parity", get_parity_count(*view.config)},
+      {"overcommit", view.config->store().overcommit() || view.config->accepts_overcommitment()}};
 }
 
 void add_wait_warnings(const ArrayView& view, upgrade::Obstacles& warnings) {

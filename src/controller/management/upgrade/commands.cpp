@@ -120,11 +120,12 @@ void check_format_level(const ArrayView& view, const FormatConverter* converter,
                          fmt::format("firmware {} is too old: {}", image.version(), levels),
                          "install the releases in between first"});
   } else if (image.max_format_level() < level) {
-    if (const Status status = check_conversion(view, converter, image.max_format_level());
-        !status.ok()) {
-      obstacles.push_back({"feature_in_use", std::string(get_message(status)),
-                           fmt::format("stop using what firmware {} lacks", image.version())});
-    }
+    std::ranges::move(
+        list_conversion_obstacles(
+            view, converter, image.max_format_level(),
+            {.code = "feature_in_use",
+             .remedy = fmt::format("stop using what firmware {} lacks", image.version())}),
+        std::back_inserter(obstacles));
   }
 }
 
@@ -187,10 +188,8 @@ Obstacles check_level_rise(const ArrayView& view, const FormatConverter* convert
                            uint32_t level) {
   Obstacles obstacles = check_machines(view, level);
   if (obstacles.empty() && level > view.config->format_level() && format_levels.contains(level)) {
-    if (const Status status = check_conversion(view, converter, level); !status.ok()) {
-      obstacles.push_back(
-          {"conversion_refused", std::string(get_message(status)), "correct that first"});
-    }
+    return list_conversion_obstacles(
+        view, converter, level, {.code = "conversion_refused", .remedy = "correct that first"});
   }
   return obstacles;
 }

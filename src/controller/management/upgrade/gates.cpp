@@ -8,6 +8,7 @@
 #include "controller/control_plane/drive_health.h"
 #include "controller/management/upgrade/assignment.h"
 #include "controller/management/upgrade/services.h"
+#include "controller/management/upgrade/store_obstacles.h"
 
 namespace dyad::upgrade {
 namespace {
@@ -225,12 +226,7 @@ void check_lowering(const ArrayView& view, const State& state, Obstacles& obstac
   if (state.step() != State::LOWER_FORMAT) {
     return;
   }
-  // A conversion may need every drive.
-  for (Obstacle& fault : find_drive_faults(view)) {
-    if (fault.code == "drive_failed" || fault.code == "drive_unresponsive") {
-      obstacles.push_back(std::move(fault));
-    }
-  }
+  std::ranges::move(check_conversion_drives(view), std::back_inserter(obstacles));
   for (const Slot slot : all_slots) {
     if (!get_firmware(view, slot).error().empty()) {
       add_pending_conversion(view, state, slot, obstacles);

@@ -164,13 +164,6 @@ TEST_F(StoreEdits, VolumesOfBothLayoutsCoexist) {
   EXPECT_OK(validate_config());
 }
 
-TEST_F(StoreEdits, NeitherAnActivationNorARollbackChangesTheLevel) {
-  EXPECT_TRUE(absl::IsFailedPrecondition(check_features_unused(config_, 3)));
-  config_ = make_test_array_config();
-  EXPECT_TRUE(
-      absl::IsFailedPrecondition(convert_volumes_to_level(config_, test_store_drive_bytes, 4)));
-}
-
 TEST_F(StoreEdits, ValidationNamesEachBrokenInvariant) {
   using Config = wire::ArrayConfig;
   const std::vector<std::pair<std::string, std::function<void(Config&)>>> cases{

@@ -1,0 +1,23 @@
+// What prevents the activation of format level 4, the conversion after it, and the rollback from it
+// (rule S12).
+#pragma once
+
+#include "common/config/conversion_space.h"
+#include "common/protocol/obstacle.h"
+#include "controller/control_plane/control_plane.h"
+
+namespace dyad::upgrade {
+
+// Returns the store that suits the enclosure's drives.
+StoreSpec choose_store_spec(const ArrayView& view);
+
+DataUsage measure_data_usage(const ArrayView& view);
+
+// `config` is that of `view`, with the extents of format level 3.
+Obstacles check_store_activation(const ArrayView& view, wire::ArrayConfig config, StoreSpec spec);
+// These two are for an array with a store. Each drive must work for a conversion in either
+// direction, since extents have no parity.
+Obstacles check_conversion_drives(const ArrayView& view);
+Obstacles check_conversion_space(const ArrayView& view, ConversionDirection direction);
+
+}  // namespace dyad::upgrade
