@@ -259,6 +259,148 @@ paths:
             schema: {type: object, properties: {name: {type: string, description: Its new name.}}}
       x-example-status: 404
       responses: *volume_responses
+  /v1/volumes/{volume}/clone:
+    post:
+      summary: Create a volume with the contents of a snapshot of this one, or with its current contents
+      description: It waits for those contents to be destaged. After a 503, repeat the request.
+      x-example-status: 404
+      parameters: [{name: volume, in: path, required: true, schema: {type: string}, example: orders}, *key]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {type: string}
+                snapshot: {type: string}
+                read_only: {type: boolean}
+                force: {type: boolean}
+            example: {name: ledger-copy, read_only: true}
+      responses: *volume_responses
+  /v1/snapshots:
+    get:
+      summary: List the snapshots, oldest first
+      description: A page ends once it has 4,096 volumes. Pass its `next_id` as `from_id`.
+      parameters: [{name: from_id, in: query, schema: {type: integer}, example: 0}]
+      responses: &snapshot_list_responses
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  snapshots: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}
+                  next_id: {type: [integer, "null"]}
+        default: *error
+    post:
+      summary: Take a snapshot of volumes, all at one instant
+      parameters: [*key]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, volumes]
+              properties:
+                name: {type: string}
+                volumes: {type: array, items: {type: string}}
+                retention_seconds: {type: integer, description: "Without it, the snapshot never expires."}
+                locked: {type: boolean}
+            example: {name: nightly, volumes: [orders, wal], retention_seconds: 604800}
+      x-example-status: 404
+      responses: &snapshot_responses
+        "200":
+          description: The snapshot.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}
+        default: *error
+  /v1/volumes/{volume}/snapshots:
+    get:
+      summary: List a volume's snapshots, each without its other volumes
+      parameters: [*volume]
+      responses: *snapshot_list_responses
+  /v1/snapshots/{snapshot}:
+    parameters: [&snapshot {name: snapshot, in: path, required: true, schema: {type: string}, example: nightly}]
+    get:
+      summary: Get a snapshot
+      x-example-status: 404
+      responses: *snapshot_responses
+    delete:
+      summary: Delete a snapshot that is not locked
+      x-example-status: 404
+      parameters: [*key]
+      responses: *deletion_responses
+  /v1/snapshots/{snapshot}/restore:
+    post:
+      summary: Begin to return volumes to a snapshot
+      x-example-status: 404
+      description: >-
+        The restore has ended once `restoring` is false for any of its volumes. Without `force`, it
+        is refused while a host that maps one is connected. After a 503, repeat the request.
+      parameters: [*snapshot, *key]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                volumes: {type: array, items: {type: string}, description: "By default, all."}
+                force: {type: boolean}
+            example: {volumes: [vol2]}
+      responses:
+        "200":
+          description: The restore has begun, and no failure stops it.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  snapshot: {type: string}
+                  volumes: {type: array, items: {type: string}}
+                  undo_snapshot: {type: string, description: It gets the replaced data.}
+        default: *error
+  /v1/schedules:
+    get:
+      summary: List the snapshot schedules
+      responses:
+        "200":
+          description: All schedules.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  schedules: {type: array, items: {$ref: "#/components/schemas/Schedule"}}
+        default: *error
+    post:
+      summary: Take a snapshot of volumes now, and then regularly
+      parameters: [*key]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, volumes, interval_seconds, retention_seconds]
+              properties:
+                name: {type: string}
+                volumes: {type: array, items: {type: string}}
+                interval_seconds: {type: integer}
+                retention_seconds: {type: integer}
+                locked: {type: boolean}
+            example: {name: hourly, volumes: [orders], interval_seconds: 3600, retention_seconds: 86400}
+      x-example-status: 404
+      responses:
+        "200":
+          description: The schedule.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}
+        default: *error
+  /v1/schedules/{schedule}:
+    delete:
+      summary: Delete a schedule, but not its snapshots
+      x-example-status: 404
+      parameters: [{name: schedule, in: path, required: true, schema: {type: string}, example: hourly}, *key]
+      responses: *deletion_responses
   /v1/volumes/{volume}/resize:
     post:
       summary: Grow a volume
@@ -1044,6 +1186,8 @@ components:
         block_bytes: {enum: [512, 4096]}
         read_only: {type: boolean, description: A read-only clone.}
         snapshot_count: {type: integer}
+        clone_source: {type: [string, "null"], description: "`VOLUME` or `VOLUME@SNAPSHOT`, as they were named."}
+        restoring: {type: boolean, description: It serves no I/O until its restore has ended.}
         max_iops: {type: integer, description: 0 means no limit.}
         max_bytes_per_second: {type: integer, description: 0 means no limit.}
         owner: &optional_slot {enum: [a, b, null]}
@@ -1053,6 +1197,35 @@ components:
         state: *state
         served: {type: boolean}
         required_cache_ids: *strings
+    Snapshot:
+      type: object
+      properties:
+        name: {type: string}
+        id: {type: integer}
+        kind: {enum: [manual, scheduled, undo]}
+        time: {type: string}
+        expiry_time: {type: [string, "null"]}
+        locked: {type: boolean}
+        volume_count: {type: integer}
+        volumes:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              size_bytes: {type: integer}
+              deleted: {type: boolean}
+    Schedule:
+      type: object
+      properties:
+        name: {type: string}
+        volumes: *strings
+        interval_seconds: {type: integer}
+        retention_seconds: {type: integer}
+        locked: {type: boolean}
+        next_time: {type: string}
+        last_snapshot: {type: [string, "null"]}
+        failure: {type: [string, "null"], description: Why its last period has no snapshot.}
     Host:
       type: object
       properties:

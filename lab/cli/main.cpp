@@ -3,6 +3,7 @@
 #include "admin/cli/command.h"
 #include "admin/cli/fleet_command.h"
 #include "admin/cli/monitoring_commands.h"
+#include "admin/cli/snapshot_commands.h"
 #include "lab/cli/check_command.h"
 #include "lab/cli/lab_command.h"
 
@@ -16,6 +17,8 @@ void add_commands(const Command& program) {
   add_events_command(program);
   add_support_bundle_command(program);
   add_volume_commands(program);
+  add_snapshot_commands(program);
+  add_schedule_commands(program);
   add_host_commands(program);
   add_drive_commands(program);
   add_pool_commands(program);

@@ -2,6 +2,7 @@
 #include "admin/cli/array_commands.h"
 #include "admin/cli/array_session.h"
 #include "admin/cli/option_set.h"
+#include "admin/cli/snapshot_commands.h"
 #include "common/base/text_table.h"
 #include "common/base/units.h"
 #include "common/config/names.h"
@@ -87,6 +88,28 @@ void add_create_command(const Command& parent) {
     ASSIGN_OR_RETURN(body["size_bytes"], parse_size(size));
     ASSIGN_OR_RETURN(body["block_bytes"], parse_size(block_size));
     RETURN_IF_ERROR(session.send_forcible_change("POST", "/v1/volumes", force, body).status());
+    return wait_for_volume(session, name, is_served);
+  });
+}
+
+void add_clone_command(const Command& parent) {
+  const Command command = parent.add_subcommand(
+      "clone", "Create a volume with the contents of a snapshot or of a volume, without copying");
+  const std::string& source = command.add_argument("SOURCE", "VOLUME@SNAPSHOT, or VOLUME");
+  const std::string& name = command.add_argument("NEW", "The new volume's name");
+  const bool& is_read_only = command.add_flag("--read-only", "No host can write the clone");
+  const bool& force = command.add_flag(
+      "--force", "Even if it gets the NSID or LUN that a volume recently released");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    const size_t separator = source.find('@');
+    ASSIGN_OR_RETURN(const std::string path, get_volume_path(source.substr(0, separator)));
+    RETURN_IF_ERROR(validate_name("volume", name));
+    Json body{{"name", name}, {"read_only", is_read_only}, {"force", force}};
+    if (separator != std::string::npos) {
+      RETURN_IF_ERROR(validate_name("snapshot", source.substr(separator + 1)));
+      body["snapshot"] = source.substr(separator + 1);
+    }
+    RETURN_IF_ERROR(post_after_destage(session, path + "/clone", body).status());
     return wait_for_volume(session, name, is_served);
   });
 }
@@ -311,6 +334,7 @@ void add_undelete_command(const Command& parent) {
 void add_volume_commands(const Command& program) {
   const Command parent = program.add_subcommand("volume", "Create, list and change volumes");
   add_create_command(parent);
+  add_clone_command(parent);
   add_list_command(parent);
   add_resize_command(parent);
   add_move_command(parent);

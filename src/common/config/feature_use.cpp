@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/config/host_edits.h"
+#include "common/config/snapshot_rules.h"
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
 #include "common/reservations/state.h"
@@ -76,6 +77,16 @@ Users list_users(const wire::ArrayConfig& config, Feature feature) {
       return select_users("volume", config.volumes(), [](const wire::VolumeConfig& volume) {
         return get_host_reservations(volume).unit_reservation.has_value();
       });
+    case Feature::snapshots:
+      return select_users("volume", config.volumes(), [](const wire::VolumeConfig& volume) {
+        return volume.snapshot_count() > 0 || is_restoring(volume);
+      });
+    case Feature::snapshot_schedules:
+      return select_users("schedule", config.store().schedules(), [](const auto&) { return true; });
+    case Feature::deleted_volumes:
+      return select_users("volume", config.store().deleted_volumes(), is_deleted);
+    case Feature::read_only_clones:
+      return select_users("volume", config.volumes(), std::mem_fn(&wire::VolumeConfig::read_only));
     case Feature::store:            // A rollback converts its volumes back.
     case Feature::pattern_records:  // The configuration shows no use of these.
     case Feature::compare_and_write:

@@ -13,8 +13,10 @@ enum class RecordTable : uint8_t {
   counters = 0,           // Name -> encode_record_key(value).
   recent_requests = 1,    // See common/config/record_fields.h.
   host_reservations = 2,  // The same.
-  snapshots = 16,
-  schedules = 17,
+  snapshots = 16,         // These four: see common/config/snapshot_table.h.
+  snapshot_names = 17,
+  snapshot_versions = 18,
+  snapshot_expiries = 19,
 
   // These are read on demand.
   audit_log = 128,

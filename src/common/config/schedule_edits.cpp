@@ -108,7 +108,8 @@ Status delete_schedule(wire::ArrayConfig& config, std::string_view name) {
   return {};
 }
 
-void advance_schedule(wire::ArrayConfig& config, std::string_view name, uint64_t number) {
+void advance_schedule(wire::ArrayConfig& config, std::string_view name, uint64_t last_number,
+                      std::string_view failure) {
   wire::StoreConfig& store = *config.mutable_store();
   wire::ScheduleConfig& schedule =
       *std::ranges::find(*store.mutable_schedules(), name, &wire::ScheduleConfig::name);
@@ -116,7 +117,8 @@ void advance_schedule(wire::ArrayConfig& config, std::string_view name, uint64_t
   const uint64_t delay_us = subtract_saturating(store.retention_time_us(), schedule.due_time_us());
   schedule.set_due_time_us(schedule.due_time_us() + round_down(delay_us, interval_us) +
                            interval_us);
-  schedule.set_last_number(number);
+  schedule.set_last_number(last_number);
+  schedule.set_failure(std::string(failure));
 }
 
 void remove_scheduled_volume(wire::ArrayConfig& config, VolumeId volume_id) {

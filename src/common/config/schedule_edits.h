@@ -35,8 +35,10 @@ std::vector<const wire::VolumeConfig*> list_scheduled_volumes(const wire::ArrayC
 Status create_schedule(wire::ArrayConfig& config, const ScheduleSpec& spec);
 // Its snapshots stay until they expire.
 Status delete_schedule(wire::ArrayConfig& config, std::string_view name);
-// Records the snapshot `number`, and skips the periods that have passed. The schedule must exist.
-void advance_schedule(wire::ArrayConfig& config, std::string_view name, uint64_t number);
+// Ends the due period and any others that have passed. `failure` is empty if the period has the
+// snapshot `last_number`. The schedule must exist.
+void advance_schedule(wire::ArrayConfig& config, std::string_view name, uint64_t last_number,
+                      std::string_view failure);
 // A schedule ends with its last volume.
 void remove_scheduled_volume(wire::ArrayConfig& config, VolumeId volume_id);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/config/feature_use.h"
 #include "common/config/volume_edits.h"
 #include "common/format/features.h"
 
@@ -21,12 +22,45 @@ const wire::VolumeConfig* find_volume_by_id(const wire::ArrayConfig& config, Vol
   return volume != config.volumes().end() && volume->id() == volume_id ? &*volume : nullptr;
 }
 
+wire::VolumeConfig* find_stored_volume(wire::ArrayConfig& config, VolumeId volume_id) {
+  auto& volumes = *config.mutable_volumes();
+  if (const auto volume = std::ranges::lower_bound(volumes, volume_id, {}, &wire::VolumeConfig::id);
+      volume != volumes.end() && volume->id() == volume_id) {
+    return &*volume;
+  }
+  for (int index = 0; index < config.store().deleted_volumes_size(); ++index) {
+    if (config.store().deleted_volumes(index).id() == volume_id) {
+      return config.mutable_store()->mutable_deleted_volumes(index);
+    }
+  }
+  return nullptr;
+}
+
+uint32_t count_snapshots(const wire::ArrayConfig& config) {
+  uint32_t snapshot_count = 0;
+  for (const wire::VolumeConfig* volume : list_stored_volumes(config)) {
+    snapshot_count += volume->snapshot_count();
+  }
+  return snapshot_count;
+}
+
+std::string format_numbered_name(std::string_view prefix, uint64_t number) {
+  return fmt::format("{}.{}", prefix, number);
+}
+
+Status check_not_restoring(const wire::VolumeConfig& volume) {
+  return is_restoring(volume)
+             ? make_error(StatusCode::kUnavailable, "volume '{}' is being restored", volume.name())
+             : Status();
+}
+
 Status check_snapshot_support(const wire::ArrayConfig& config, const wire::VolumeConfig& volume) {
-  if (!config.has_store()) {
+  if (const uint32_t level = get_usable_format_level(config);
+      !has_feature(level, Feature::snapshots) || !config.has_store()) {
     return make_error(StatusCode::kFailedPrecondition,
                       "snapshots and clones need format level {}, and the array is at level {}; "
                       "run 'dyad upgrade activate'",
-                      get_feature_level(Feature::store), config.format_level());
+                      get_feature_level(Feature::snapshots), level);
   }
   if (!is_in_store(volume)) {
     return make_error(StatusCode::kFailedPrecondition,

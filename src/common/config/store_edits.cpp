@@ -82,13 +82,8 @@ std::vector<PlacementCandidate> list_candidates(const wire::ArrayConfig& config,
   for (const wire::PartitionConfig& partition : config.store().partitions()) {
     const auto entry = loads.find(partition.id());
     const PartitionLoad load = entry != loads.end() ? entry->second : PartitionLoad();
-    VolumeId volume_id = config.last_volume_id() + 1;
-    while (get_volume_shard_index(volume_id, config.shard_count()) !=
-           get_volume_shard_index(partition.id(), config.shard_count())) {
-      ++volume_id;
-    }
     candidates.push_back({.partition = &partition,
-                          .volume_id = volume_id,
+                          .volume_id = get_next_volume_id(config, partition.id()),
                           .load_percent = load.load_percent,
                           .free_bytes = static_cast<double>(load.free_bytes)});
   }
@@ -207,6 +202,15 @@ Status set_overcommitment(wire::ArrayConfig& config, bool is_allowed) {
   }
   config.mutable_store()->set_overcommit(is_allowed);
   return {};
+}
+
+VolumeId get_next_volume_id(const wire::ArrayConfig& config, PartitionId partition_id) {
+  VolumeId volume_id = config.last_volume_id() + 1;
+  while (get_volume_shard_index(volume_id, config.shard_count()) !=
+         get_volume_shard_index(partition_id, config.shard_count())) {
+    ++volume_id;
+  }
+  return volume_id;
 }
 
 void create_family(wire::ArrayConfig& config, wire::VolumeConfig& volume, uint32_t family_id,

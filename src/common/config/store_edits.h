@@ -35,6 +35,9 @@ struct PartitionLoad {
 };
 using PartitionLoads = std::map<PartitionId, PartitionLoad>;
 
+// Returns the lowest unused ID of the partition's shard.
+VolumeId get_next_volume_id(const wire::ArrayConfig& config, PartitionId partition_id);
+
 // Adds a family with a new key for `volume`. `family_id` is above all others.
 void create_family(wire::ArrayConfig& config, wire::VolumeConfig& volume, uint32_t family_id,
                    PartitionId partition_id, RandomSource fill_random);

@@ -8,6 +8,7 @@
 #include "common/config/host_edits.h"
 #include "common/config/luns.h"
 #include "common/config/schedule_edits.h"
+#include "common/config/snapshot_rules.h"
 
 namespace dyad {
 namespace {
@@ -76,10 +77,11 @@ Status delete_volume(wire::ArrayConfig& config, std::string_view name, bool forc
 Status retain_volume(wire::ArrayConfig& config, std::string_view name, bool force,
                      int64_t unix_time_ms) {
   ASSIGN_OR_RETURN(const wire::VolumeConfig* volume, find_deletable_volume(config, name, force));
-  if (!is_in_store(*volume)) {
+  if (!check_snapshot_support(config, *volume).ok()) {
     erase_volume(config, volume->id());
     return {};
   }
+  RETURN_IF_ERROR(check_not_restoring(*volume));
   // A host can be removed or replaced before the volume returns.
   RETURN_IF_ERROR(clear_volume_reservations(config, name));
   wire::StoreConfig& store = *config.mutable_store();

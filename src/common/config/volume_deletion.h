@@ -16,7 +16,7 @@ namespace dyad {
 constexpr std::chrono::hours deleted_volume_retention{24};
 
 // As delete_volume, but a volume in the store can be undeleted until deleted_volume_retention has
-// passed. Another one is erased.
+// passed. Another one is erased, and so is any during a rollback.
 Status retain_volume(wire::ArrayConfig& config, std::string_view name, bool force,
                      int64_t unix_time_ms);
 

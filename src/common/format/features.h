@@ -27,6 +27,10 @@ enum class Feature : uint8_t {
   store,
   read_only_mappings,
   unit_reservations,
+  snapshots,
+  snapshot_schedules,
+  deleted_volumes,
+  read_only_clones,
 };
 
 struct FeatureDefinition {
@@ -55,6 +59,10 @@ constexpr auto feature_definitions = std::to_array<FeatureDefinition>({
     {Feature::store, 4, "the log-structured store"},
     {Feature::read_only_mappings, 4, "read-only mappings"},
     {Feature::unit_reservations, 4, "SCSI RESERVE"},
+    {Feature::snapshots, 4, "snapshots"},
+    {Feature::snapshot_schedules, 4, "snapshot schedules"},
+    {Feature::deleted_volumes, 4, "deleted volumes"},
+    {Feature::read_only_clones, 4, "read-only clones"},
 });
 
 constexpr uint32_t get_feature_level(Feature feature) {

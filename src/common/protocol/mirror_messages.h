@@ -10,6 +10,7 @@ enum class SessionMessage : uint16_t {
   report = 2,            // wire::ControllerReport
   generation_probe = 3,  // No body.
   generation_reply = 4,  // As `heartbeat`. It answers the oldest unanswered probe.
+  version = 5,           // wire::VersionMessage. Only at format level 4.
 };
 
 enum class MirrorMessage : uint16_t {

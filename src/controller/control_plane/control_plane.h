@@ -75,6 +75,13 @@ using ConfigMutation = Callback<Status(const ArrayView& view, wire::ArrayConfig&
 using ArrayMutation =
     Callback<Status(const ArrayView& view, wire::ArrayConfig& config, RecordEditor& records)>;
 
+// See snapshot_commands.h.
+class VersionSource;
+struct VersionUpdate {
+  std::shared_ptr<VersionSource> versions;  // Those that `mutation` uses.
+  ArrayMutation mutation;
+};
+
 ArrayMutation to_array_mutation(ConfigMutation mutation);
 
 // All functions and callbacks run on the control reactor.
@@ -92,6 +99,13 @@ class ControlPlane {
   virtual void update_array(ArrayMutation mutation, Callback<void(Status)> on_done) = 0;
   void update_config(ConfigMutation mutation, Callback<void(Status)> on_done) {
     update_array(to_array_mutation(std::move(mutation)), std::move(on_done));
+  }
+
+  // As update_array, but it gets the versions that the mutation needs, and runs it again. It gives
+  // up with kUnavailable at `deadline`.
+  virtual void update_versions(VersionUpdate update, TimePoint /*deadline*/,
+                               Callback<void(Status)> on_done) {
+    update_array(std::move(update.mutation), std::move(on_done));
   }
 
   // Reads a page of any table from the enclosure. It has every change that was complete before the

@@ -114,9 +114,11 @@ Task<Status> Coordinator::start_serving(CacheFile cache_file, ShardSet& shards,
   cache_monitor_.emplace(cache_file, options_.on_exit);
   partner_boot_deadline_ = reactor_.get_time() + partner_boot_timeout;
   shards_ = &shards;
+  start_snapshot_services();
   partnership_.emplace(reactor_, options_.shard_options, cache_file.get_identity().cache_id, shards,
                        detector_, [this] {
                          feed_.note_session(get_session());
+                         version_exchange_->follow_session(get_session());
                          store_.note_generation(get_session() != nullptr
                                                     ? get_session()->get_partner_generation()
                                                     : 0);
@@ -172,6 +174,7 @@ Task<bool> Coordinator::reconcile() {
       co_return true;
     }
     if (!detector_.has_partner_stalled() && partnership_->begin_connected_session()) {
+      version_exchange_->follow_session(get_session());
       adopt_new_state();
       co_return true;
     }
@@ -332,6 +335,9 @@ Task<> Coordinator::apply_config_update(ConfigUpdates::Update update) {
   retention_clock_.stamp_config(config, reactor_.get_time());
   RecordEditor records(*store_.get_state().records);
   Status status = update.mutation(get_view(), config, records);
+  if (status.ok()) {
+    remove_erased_members(*store_.get_state().config, config, records);
+  }
   status = status.ok() ? validate_array_config(config, store_.get_state().drive_bytes) : status;
   status = status.ok() ? check_new_feature_use(*store_.get_state().config, config) : status;
   status = status.ok() ? store_.seal_secrets(config) : status;
@@ -350,6 +356,7 @@ void Coordinator::adopt_new_state() {
   retention_clock_.observe_config(*store_.get_state().config, reactor_.get_time());
   if (shards_ != nullptr) {
     assign_volumes();
+    snapshot_worker_->wake();
   }
   advance_access_generation();
   if (MirrorSession* session = get_session()) {
@@ -381,6 +388,7 @@ bool Coordinator::assign_volumes() {
       std::move(assignments),
       make_partition_assignments(store_.get_state(), options_.shard_options.access.boot_id,
                                  options_.initial_lsn));
+  version_exchange_->set_assigned_generation(inputs.generation);
   shards_->assign_journal_pool(make_pool_assignment(store_.get_state(), observe()));
   return true;
 }

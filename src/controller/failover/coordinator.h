@@ -23,6 +23,7 @@
 #include "controller/failover/refusal_exchange.h"
 #include "controller/failover/retention_clock.h"
 #include "controller/failover/setup_backoff.h"
+#include "controller/failover/snapshot_worker.h"
 #include "controller/failover/state_store.h"
 #include "controller/failover/transition.h"
 #include "controller/frontend/common/front_end.h"
@@ -64,6 +65,8 @@ class Coordinator : public ControlPlane, public CatalogSource {
                     Callback<void(StatusOr<RecordPage>)> on_done) override {
     store_.read_records(table, range, std::move(on_done));
   }
+  void update_versions(VersionUpdate update, TimePoint deadline,
+                       Callback<void(Status)> on_done) override;
   void confirm_config(Callback<void(Status)> on_done) override;
   void find_lost_ranges(LostRangeQuery query) override {
     shards_ != nullptr ? shards_->find_lost_ranges(std::move(query))
@@ -97,6 +100,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   void publish_catalog(Callback<void()> on_applied);
 
   // Completion and confirmation of the configuration, in coordinator_config.cpp.
+  void start_snapshot_services();
   void record_round_trip(uint64_t sequence, uint64_t generation);
   void expire_confirmations();
   void advance_access_generation();
@@ -161,6 +165,9 @@ class Coordinator : public ControlPlane, public CatalogSource {
   ShardSet* shards_ = nullptr;
   FrontEnd* front_end_ = nullptr;
   std::optional<Partnership> partnership_;
+  std::optional<VersionExchange> version_exchange_;
+  std::optional<VersionUpdates> version_updates_;
+  std::optional<SnapshotWorker> snapshot_worker_;
   TimePoint partner_boot_deadline_ = TimePoint::max();
   bool is_listening_ = false;
 

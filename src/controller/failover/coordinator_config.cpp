@@ -14,6 +14,30 @@ void Coordinator::update_array(ArrayMutation mutation, Callback<void(Status)> on
   wake_loop();
 }
 
+void Coordinator::update_versions(VersionUpdate update, TimePoint deadline,
+                                  Callback<void(Status)> on_done) {
+  if (version_updates_) {
+    version_updates_->start_update(std::move(update), deadline, std::move(on_done));
+  } else {
+    update_array(std::move(update.mutation), std::move(on_done));
+  }
+}
+
+void Coordinator::start_snapshot_services() {
+  const EnclosureAccess& access = options_.shard_options.access;
+  version_exchange_.emplace(reactor_, *shards_);
+  version_updates_.emplace(reactor_, *this, store_, *version_exchange_, access);
+  snapshot_worker_.emplace(SnapshotWorker::Services{
+      .reactor = reactor_,
+      .control_plane = *this,
+      .store = store_,
+      .clock = retention_clock_,
+      .exchange = *version_exchange_,
+      .updates = *version_updates_,
+      .should_yield = [this, &access] { return access.slot == Slot::b && !is_last_controller(); },
+      .get_unix_time = options_.get_unix_time});
+}
+
 // The periodic heartbeat also answers the request, in case the partner is slow.
 void Coordinator::confirm_config(Callback<void(Status)> on_done) {
   confirmations_.add_request(std::move(on_done), reactor_.get_time() + confirmation_timeout);

@@ -217,6 +217,7 @@ void Coordinator::check_shards() {
     return;
   }
   // Some steps become due only through the passage of time.
+  snapshot_worker_->wake();
   wake_loop();
   shards_->collect_report([this](const ShardReport& report) {
     is_checking_shards_ = false;

@@ -5,6 +5,7 @@
 #include "common/config/drive_edits.h"
 #include "common/config/volume_edits.h"
 #include "controller/failover/drive_transition.h"
+#include "controller/failover/version_projection.h"
 
 namespace dyad {
 namespace {
@@ -113,17 +114,6 @@ std::vector<FamilyId> list_family_ids(const wire::StoreConfig& store, PartitionI
   return family_ids;
 }
 
-VersionAssignment make_version_assignment(const ArrayState& state,
-                                          const PartitionState& partition) {
-  VersionAssignment versions;
-  for (const VolumeId volume_id : partition.volume_ids) {
-    versions.volumes.push_back(
-        {.volume_id = volume_id, .family_id = state.volumes.at(volume_id).config->family_id()});
-  }
-  std::ranges::sort(versions.volumes, {}, &VolumeVersions::volume_id);
-  return versions;
-}
-
 // A drive that had failed before the partition's last report has no root that can be chosen.
 DriveMask select_abandoned_drives(const wire::StoreConfig& store,
                                   const wire::PartitionConfig& partition) {
@@ -217,7 +207,7 @@ std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& st
          .may_grow = free_count > spare_count,
          .pool_shortage_region_count = static_cast<uint32_t>(shortage_count),
          .family_ids = list_family_ids(store, id),
-         .versions = make_version_assignment(state, partition)});
+         .versions = make_version_assignment(state, id)});
   }
   return assignments;
 }

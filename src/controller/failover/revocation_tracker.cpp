@@ -1,6 +1,7 @@
 #include "controller/failover/revocation_tracker.h"
 
 #include "common/config/host_edits.h"
+#include "common/config/snapshot_rules.h"
 #include "common/config/volume_edits.h"
 
 namespace dyad {
@@ -117,7 +118,9 @@ void RevocationTracker::record_changes(TrackedVolume& tracked, const wire::Volum
   }
   const wire::VolumeConfig& old_config = *tracked.config;
   if ((config.read_only() && !old_config.read_only()) ||
-      (is_deleted(config) && !is_deleted(old_config))) {
+      (is_deleted(config) && !is_deleted(old_config)) ||
+      is_restoring(config) != is_restoring(old_config) ||
+      config.restore_count() != old_config.restore_count()) {
     revocations.revoke_all(generation);
   }
   const bool has_new_reservations = config.host_reservations() != old_config.host_reservations();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/format/drive_mask.h"
+#include "controller/control_plane/snapshot_commands.h"
 #include "sim/array/workload.h"
 
 namespace dyad::sim {
@@ -29,6 +30,20 @@ class Administrator {
   CommandResult submit_edit(const std::string& description,
                             Callback<Status(wire::ArrayConfig&)> edit,
                             Callback<void()> on_success = nullptr);
+
+  // These are in administrator_snapshots.cpp. The workload follows none of them.
+  CommandResult create_snapshot(const SnapshotSpec& spec, const std::vector<VolumeId>& volume_ids);
+  CommandResult delete_snapshot(const std::string& name);
+  // An empty `snapshot_name` clones the live volume. `on_success` gets the clone's ID.
+  CommandResult clone_volume(VolumeId source_id, const std::string& snapshot_name,
+                             Callback<void(VolumeId)> on_success = nullptr);
+  // It ends when the restore has begun. is_restoring() shows in the configuration when that ends.
+  CommandResult restore_snapshot(const std::string& name,
+                                 const std::vector<VolumeId>& volume_ids = {});
+  CommandResult retain_volume(VolumeId volume_id);
+  CommandResult undelete_volume(VolumeId volume_id);
+  CommandResult submit_version_command(const std::string& description, VersionMutation mutation,
+                                       Callback<void()> on_success = nullptr);
 
   CommandResult start_upgrade(const std::string& version, const upgrade::RollOptions& options = {});
   CommandResult start_rollback();

@@ -55,6 +55,12 @@ void MirrorSession::send_report(const wire::ControllerReport& report) {
   }
 }
 
+void MirrorSession::send_version_message(const wire::VersionMessage& message) {
+  if (is_open()) {
+    send_protobuf(*channel_, static_cast<uint16_t>(SessionMessage::version), message);
+  }
+}
+
 void MirrorSession::probe_generation(Callback<void(uint64_t)> on_reply) {
   probe_callbacks_.push_back(std::move(on_reply));
   channel_->send_message(static_cast<uint16_t>(SessionMessage::generation_probe), {});
@@ -79,6 +85,9 @@ Status MirrorSession::on_message(uint16_t type, Bytes body) {
              body.size() == sizeof(uint64_t) && !probe_callbacks_.empty()) {
     probe_callbacks_.front()(*take_struct<uint64_t>(body));
     probe_callbacks_.pop_front();
+  } else if (type == static_cast<uint16_t>(SessionMessage::version) && version_handler_) {
+    ASSIGN_OR_RETURN(const auto message, parse_protobuf<wire::VersionMessage>(body));
+    RETURN_IF_ERROR(version_handler_(message));
   } else {
     return make_input_error("invalid session message: type={} body_bytes={}", type, body.size());
   }

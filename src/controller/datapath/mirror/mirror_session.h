@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "common/protocol/controller_report.pb.h"
+#include "common/protocol/snapshot.pb.h"
 #include "controller/datapath/mirror/link_gauge.h"
 #include "controller/datapath/mirror/session_connector.h"
 
@@ -35,6 +36,12 @@ class MirrorSession : private ChannelHandler {
   // session closes first.
   void probe_generation(Callback<void(uint64_t)> on_reply);
 
+  void send_version_message(const wire::VersionMessage& message);
+  // An error of `handler` closes the session.
+  void set_version_handler(Callback<Status(const wire::VersionMessage&)> handler) {
+    version_handler_ = std::move(handler);
+  }
+
   uint64_t get_partner_generation() const { return partner_generation_; }
   // Returns null before the first report.
   const wire::ControllerReport* get_partner_report() const { return report_ ? &*report_ : nullptr; }
@@ -52,6 +59,7 @@ class MirrorSession : private ChannelHandler {
   const SessionPeer peer_;
   std::unique_ptr<Channel> channel_;
   Callback<void()> on_change_;
+  Callback<Status(const wire::VersionMessage&)> version_handler_;
   bool has_activity_ = false;
   ProbeTimer delay_probe_;
   uint64_t generation_ = 0;

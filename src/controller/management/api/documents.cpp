@@ -7,6 +7,7 @@
 #include "common/config/host_edits.h"
 #include "common/config/luns.h"
 #include "common/config/port_edits.h"
+#include "common/config/snapshot_rules.h"
 #include "common/config/volume_edits.h"
 #include "controller/control_plane/drive_health.h"
 #include "controller/frontend/common/front_end.h"
@@ -203,6 +204,8 @@ Json describe_volume(const ArrayView& view, const wire::VolumeConfig& volume) {
           {"block_bytes", volume.block_bytes()},
           {"read_only", volume.read_only()},
           {"snapshot_count", volume.snapshot_count()},
+          {"clone_source", volume.clone_source().empty() ? Json() : Json(volume.clone_source())},
+          {"restoring", is_restoring(volume)},
           {"max_iops", volume.max_operations_per_second()},
           {"max_bytes_per_second", volume.max_bytes_per_second()},
           {"owner", describe_slot(volume_view.owner)},

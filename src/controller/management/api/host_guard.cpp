@@ -125,6 +125,15 @@ Status check_host_keeps_iscsi_path(const ArrayView& view, const wire::HostConfig
 
 }  // namespace
 
+Status check_no_host_connected(const ArrayView& view, const wire::VolumeConfig& volume) {
+  for (const wire::HostConfig& host : view.config->hosts()) {
+    if (is_volume_mapped(host, volume.id())) {
+      RETURN_IF_ERROR(check_volume_unused(view, host, volume, /*is_deleted=*/false));
+    }
+  }
+  return {};
+}
+
 Status check_connected_hosts_keep_access(const ArrayView& view,
                                          const wire::ArrayConfig& next_config) {
   const std::vector<bool> is_deleted = find_deleted_volumes(*view.config, next_config);

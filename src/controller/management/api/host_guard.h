@@ -10,4 +10,7 @@ namespace dyad::api {
 Status check_connected_hosts_keep_access(const ArrayView& view,
                                          const wire::ArrayConfig& next_config);
 
+// Fails if a host that maps `volume` is connected, or may be.
+Status check_no_host_connected(const ArrayView& view, const wire::VolumeConfig& volume);
+
 }  // namespace dyad::api

@@ -16,6 +16,8 @@ namespace dyad::api {
 namespace {
 
 constexpr size_t max_json_body_bytes = 128 * kib;
+// For a last attempt and its transaction, so that the outcome of a timeout is known.
+constexpr Duration version_reply_allowance = 1s;
 
 // A repeated request still commits, with no edit: its reply too must wait until the partner has
 // applied the change (safety rule 10).
@@ -119,18 +121,27 @@ StatusOr<RecordPage> RequestContext::read_records(RecordTable table, RecordRange
 }
 
 Status RequestContext::update_array(ArrayMutation mutation) {
+  return update_versions({.mutation = std::move(mutation)});
+}
+
+Status RequestContext::update_versions(VersionUpdate update) {
   wire::AuditEntry audit_entry;
   audit_entry.set_unix_time_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
   audit_entry.set_token_name(token_.name());
   audit_entry.set_client_address(request_.peer.host);
   audit_entry.set_request(describe_request());
   const TimePoint deadline = request_.get_deadline();
+  update.mutation = guard_mutation(std::move(update.mutation), compute_request_id(), deadline,
+                                   token_.sha256(), std::move(audit_entry));
   Status status = services_.bridge.run_operation<Status>(
-      deadline, [control_plane = services_.control_plane,
-                 mutation = guard_mutation(std::move(mutation), compute_request_id(), deadline,
-                                           token_.sha256(), std::move(audit_entry))](
-                    Callback<void(Status)> on_done) mutable {
-        control_plane->update_array(std::move(mutation), std::move(on_done));
+      deadline, [control_plane = services_.control_plane, update = std::move(update),
+                 deadline](Callback<void(Status)> on_done) mutable {
+        if (update.versions == nullptr) {
+          control_plane->update_array(std::move(update.mutation), std::move(on_done));
+        } else {
+          control_plane->update_versions(std::move(update), deadline - version_reply_allowance,
+                                         std::move(on_done));
+        }
       });
   is_change_applied_ = status.ok();
   return status;

@@ -57,6 +57,8 @@ class RequestContext {
   // Applies `mutation`, unless an earlier request with the same ID and contents has been applied.
   // Call read_fields first. `mutation` must own what it uses: see ControlBridge::Operation.
   Status update_array(ArrayMutation mutation);
+  // The same, for ControlPlane::update_versions.
+  Status update_versions(VersionUpdate update);
   Status update_config(ConfigMutation mutation) {
     return update_array(to_array_mutation(std::move(mutation)));
   }

@@ -13,7 +13,7 @@ std::vector<std::span<const Route>> list_route_tables() {
   return {
       index_routes,           get_array_routes(),   get_drive_routes(),    get_volume_routes(),
       get_host_routes(),      get_access_routes(),  get_console_routes(),  get_maintenance_routes(),
-      get_telemetry_routes(), get_upgrade_routes(), get_deletion_routes(),
+      get_telemetry_routes(), get_upgrade_routes(), get_deletion_routes(), get_snapshot_routes(),
   };
 }
 

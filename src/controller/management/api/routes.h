@@ -32,6 +32,7 @@ std::span<const Route> get_access_routes();       // Tokens, certificates and th
 std::span<const Route> get_maintenance_routes();  // Shutdown and volume recovery.
 std::span<const Route> get_volume_routes();
 std::span<const Route> get_deletion_routes();
+std::span<const Route> get_snapshot_routes();
 std::span<const Route> get_host_routes();
 std::span<const Route> get_console_routes();
 std::span<const Route> get_telemetry_routes();

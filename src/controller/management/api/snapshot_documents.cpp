@@ -4,7 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "common/config/array_config.h"
+#include "common/config/schedule_edits.h"
+#include "common/config/snapshot_edits.h"
 
 namespace dyad::api {
 namespace {
@@ -21,6 +22,83 @@ int64_t get_unix_time_ms() { return std::chrono::system_clock::now().time_since_
 Json describe_deadline(const ArrayView& view, uint64_t time_us) {
   const auto remaining_us = static_cast<int64_t>(time_us - view.retention_time_us);
   return describe_unix_time(get_unix_time_ms() + remaining_us / 1000);
+}
+
+SnapshotDescriber::SnapshotDescriber(const ArrayView& view) : view_(view) {
+  for (const wire::VolumeConfig* volume : list_stored_volumes(*view.config)) {
+    volumes_[volume->id()] = volume;
+  }
+}
+
+Json SnapshotDescriber::describe_snapshot(const wire::Snapshot& snapshot,
+                                          VolumeId volume_id) const {
+  constexpr std::array kind_names{"manual", "scheduled", "undo"};
+  Json members = Json::array();
+  for (const wire::SnapshotMember& member : snapshot.members()) {
+    if (volume_id != 0 && member.volume_id() != volume_id) {
+      continue;
+    }
+    if (const auto volume = volumes_.find(member.volume_id()); volume != volumes_.end()) {
+      members.push_back(describe_member(member, *volume->second));
+    }
+  }
+  const uint64_t expiry_time_us = snapshot.expiry_time_us();
+  return {
+      {"name", snapshot.name()},
+      {"id", snapshot.id()},
+      {"kind", kind_names.at(wire::Snapshot::Kind_IsValid(snapshot.kind()) ? snapshot.kind() : 0)},
+      {"time", describe_unix_time(snapshot.unix_time_ms())},
+      {"expiry_time", expiry_time_us != 0 ? describe_deadline(view_, expiry_time_us) : Json()},
+      {"locked", snapshot.is_locked()},
+      {"volume_count", snapshot.members_size()},
+      {"volumes", std::move(members)}};
+}
+
+Json SnapshotDescriber::describe_member(const wire::SnapshotMember& member,
+                                        const wire::VolumeConfig& volume) const {
+  return {{"name", volume.name()},
+          {"size_bytes", member.size_bytes()},
+          {"deleted", is_deleted(volume)}};
+}
+
+Json describe_last_restore(const ArrayView& view, const std::string& snapshot_name,
+                           const std::vector<std::string>& volume_names) {
+  const wire::VolumeRestore* last = &wire::VolumeRestore::default_instance();
+  for (const wire::VolumeConfig& volume : view.config->volumes()) {
+    const wire::VolumeRestore& restore = volume.last_restore();
+    if (restore.snapshot_name() == snapshot_name &&
+        restore.start_time_us() > last->start_time_us() &&
+        (volume_names.empty() || volume.name() == volume_names.front())) {
+      last = &restore;
+    }
+  }
+  Json names = Json::array();
+  for (const wire::VolumeConfig& volume : view.config->volumes()) {
+    if (volume.has_last_restore() && volume.last_restore().undo_name() == last->undo_name()) {
+      names.push_back(volume.name());
+    }
+  }
+  return {{"snapshot", snapshot_name},
+          {"volumes", std::move(names)},
+          {"undo_snapshot", last->undo_name()}};
+}
+
+Json describe_schedule(const ArrayView& view, const wire::ScheduleConfig& schedule) {
+  Json names = Json::array();
+  for (const wire::VolumeConfig* volume : list_scheduled_volumes(*view.config, schedule)) {
+    names.push_back(volume->name());
+  }
+  return {
+      {"name", schedule.name()},
+      {"volumes", std::move(names)},
+      {"interval_seconds", schedule.interval_s()},
+      {"retention_seconds", schedule.retention_s()},
+      {"locked", schedule.is_locked()},
+      {"next_time", describe_deadline(view, schedule.due_time_us())},
+      {"last_snapshot", schedule.last_number() != 0
+                            ? Json(format_numbered_name(schedule.name(), schedule.last_number()))
+                            : Json()},
+      {"failure", schedule.failure().empty() ? Json() : Json(schedule.failure())}};
 }
 
 Json describe_deleted_volume(const ArrayView& view, const wire::VolumeConfig& volume) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/protocol/management.h"
+#include "common/protocol/snapshot.pb.h"
 #include "controller/control_plane/control_plane.h"
 
 namespace dyad::api {
@@ -10,6 +11,25 @@ int64_t get_unix_time_ms();
 // Returns when the retention clock will read `time_us`, by this machine's clock.
 Json describe_deadline(const ArrayView& view, uint64_t time_us);
 
+class SnapshotDescriber {
+ public:
+  // `view` outlives it.
+  explicit SnapshotDescriber(const ArrayView& view);
+
+  // With `volume_id`, it lists only that member.
+  Json describe_snapshot(const wire::Snapshot& snapshot, VolumeId volume_id = 0) const;
+
+ private:
+  Json describe_member(const wire::SnapshotMember& member, const wire::VolumeConfig& volume) const;
+
+  const ArrayView& view_;
+  std::map<VolumeId, const wire::VolumeConfig*> volumes_;  // The deleted ones too.
+};
+
+// Describes the latest restore of `snapshot_name`, to one of `volume_names` unless that is empty.
+Json describe_last_restore(const ArrayView& view, const std::string& snapshot_name,
+                           const std::vector<std::string>& volume_names);
+Json describe_schedule(const ArrayView& view, const wire::ScheduleConfig& schedule);
 Json describe_deleted_volume(const ArrayView& view, const wire::VolumeConfig& volume);
 
 }  // namespace dyad::api

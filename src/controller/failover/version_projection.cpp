@@ -1,0 +1,39 @@
+#include "controller/failover/version_projection.h"
+
+#include <algorithm>
+
+#include "common/config/snapshot_rules.h"
+#include "common/config/snapshot_table.h"
+
+namespace dyad {
+
+VersionAssignment make_version_assignment(const ArrayState& state, PartitionId partition_id) {
+  std::vector<VolumeVersions> volumes;
+  std::vector<FamilyVersion> retained;
+  for (const wire::VolumeConfig* volume : list_stored_volumes(*state.config)) {
+    if (!is_in_store(*volume) || get_partition_id(*state.config, *volume) != partition_id) {
+      continue;
+    }
+    volumes.push_back({.volume_id = volume->id(),
+                       .family_id = volume->family_id(),
+                       .origin_version_id = volume->origin_version_id(),
+                       .restore_count = volume->restore_count(),
+                       .is_restoring = is_restoring(*volume),
+                       .settled_attempt_id = volume->settled_attempt_id()});
+    for (const VersionId version_id : list_snapshot_versions(*state.records, volume->id())) {
+      retained.push_back({volume->family_id(), version_id});
+    }
+    // The snapshot can expire before the restore ends.
+    if (is_restoring(*volume)) {
+      retained.push_back({volume->family_id(), volume->last_restore().pending_version_id()});
+    }
+  }
+  std::ranges::sort(volumes, {}, &VolumeVersions::volume_id);
+  if (!std::ranges::is_sorted(retained)) {
+    std::ranges::sort(retained);
+  }
+  retained.erase(std::unique(retained.begin(), retained.end()), retained.end());
+  return {.volumes = std::move(volumes), .retained_versions = std::move(retained)};
+}
+
+}  // namespace dyad
