@@ -9,7 +9,7 @@ bool fuzz_maintenance_section(Input& input) {
                                        .next_id = input.take_value<SegmentId>(),
                                        .verified_bytes = input.take_value<uint64_t>()}};
   for (uint32_t count = input.take_index(8); count > 0; --count) {
-    const FamilyId id = 1 + input.take_index(100);
+    const VolumeId id = 1 + input.take_index(100);
     section.losses[id] = {input.mutate_number(id), input.mutate_number<uint8_t>(1),
                           input.mutate_number<uint8_t>(id % 2)};
   }

@@ -19,10 +19,11 @@ bool RecordDescriptor::is_well_formed() const {
       lsn >= lsn_limit) {
     return false;
   }
-  if (kind == RecordKind::data || kind == RecordKind::pattern) {
+  if (has_sectors()) {
     return sector_count > 0 && get_data_offset() + get_data_bytes() <= page_bytes;
   }
-  return kind == RecordKind::zero_range && first_sector == 0 && sector_count == 0 && argument > 0;
+  return first_sector == 0 && sector_count == 0 &&
+         (is_barrier() ? page_index > 0 && argument > page_index : is_discard() && argument > 0);
 }
 
 bool RecordDescriptor::matches_data(Bytes data) const {

@@ -22,6 +22,9 @@ enum class RecordKind : uint64_t {
   data = 1,        // Consecutive sectors of one page.
   zero_range = 2,  // Whole pages that read as zeros.
   pattern = 3,     // As `data`, but they repeat `argument` and are not stored. Format level 2.
+  // It freezes the version `page_index`, and begins the version `argument` (rule S11). Only a
+  // volume in the store has any, so no controller below format level 4 meets one.
+  barrier = 4,
 };
 
 struct RecordDescriptor {
@@ -40,10 +43,15 @@ struct RecordDescriptor {
   uint32_t get_data_bytes() const { return sector_count * sector_bytes; }
   // Returns how many bytes accompany the descriptor.
   uint32_t get_payload_bytes() const { return kind == RecordKind::data ? get_data_bytes() : 0; }
-  bool has_sectors() const { return kind != RecordKind::zero_range; }
+  bool has_sectors() const { return kind == RecordKind::data || kind == RecordKind::pattern; }
+  bool is_discard() const { return kind == RecordKind::zero_range; }
+  bool is_barrier() const { return kind == RecordKind::barrier; }
   uint64_t get_volume_offset() const { return page_index * page_bytes + get_data_offset(); }
-  uint64_t get_page_count() const { return has_sectors() ? 1 : argument; }
+  uint64_t get_page_count() const { return is_discard() ? argument : has_sectors() ? 1 : 0; }
   uint64_t get_end_page_index() const { return page_index + get_page_count(); }
+  // Of a barrier.
+  uint64_t get_frozen_version() const { return page_index; }
+  uint32_t get_next_version() const { return argument; }
   // Returns an LSN that was committed before this record existed.
   Lsn get_known_commit_lsn() const { return lsn - commit_distance; }
 

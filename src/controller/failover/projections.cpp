@@ -80,9 +80,7 @@ std::optional<StorePlacement> make_store_placement(const wire::ArrayConfig& conf
     return std::nullopt;
   }
   const wire::FamilyConfig& family = *find_family(config.store(), volume.family_id());
-  StorePlacement placement{.partition_id = family.partition_id(),
-                           .family_id = family.id(),
-                           .version_id = volume.version_id()};
+  StorePlacement placement{.partition_id = family.partition_id(), .family_id = family.id()};
   CHECK_EQ(family.key().size(), placement.key.size());
   std::ranges::copy(view_bytes(family.key()), placement.key.begin());
   return placement;

@@ -29,7 +29,6 @@ enum class VolumeRole : uint8_t {
 struct StorePlacement {
   PartitionId partition_id = 0;  // On the volume's shard.
   FamilyId family_id = 0;
-  VersionId version_id = 0;
   FamilyKey key{};
 
   bool operator==(const StorePlacement&) const = default;

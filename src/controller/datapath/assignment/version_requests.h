@@ -9,7 +9,6 @@
 // controller does not serve the volume, or no longer does.
 #pragma once
 
-#include "common/base/bytes.h"
 #include "common/base/callback.h"
 #include "common/base/status.h"
 #include "common/base/time.h"
@@ -38,18 +37,6 @@ struct FrozenVersion {
 struct VersionWait {
   VolumeId volume_id = 0;
   VersionId version_id = 0;
-  Callback<void(Status)> on_done;
-};
-
-// Reads whole pages of a retained version of the volume's family, after a VersionWait of its own.
-// It fails with `not_found` if the version is deleted, and with `data_loss` at a lost sector.
-struct VersionRead {
-  static constexpr size_t max_page_count = 256;
-
-  VolumeId volume_id = 0;
-  VersionId version_id = 0;
-  uint64_t offset_bytes = 0;
-  MutableBytes destination;  // It must stay valid until `on_done` runs.
   Callback<void(Status)> on_done;
 };
 

@@ -124,7 +124,7 @@ void VolumeLog::add_record(CachedRecord* position, const RecordDescriptor& descr
   if (descriptor.lsn <= commit_lsn_) {
     last_committed_ = last_committed_ == position ? &record : last_committed_;
     free_superseded_records(descriptor);
-    if (!descriptor.has_sectors()) {
+    if (descriptor.is_discard()) {
       free_obsolete_records();
     }
   }
@@ -137,10 +137,15 @@ void VolumeLog::link_record(CachedRecord* position, CachedRecord& record) {
       cursor->preceding_count_ += record.descriptor.lsn < cursor->previous_lsn_ ? 1 : 0;
     }
   }
-  if (record.descriptor.kind == RecordKind::data || record.descriptor.kind == RecordKind::pattern) {
+  const RecordDescriptor& descriptor = record.descriptor;
+  if (descriptor.has_sectors()) {
     cache_.index.insert(record);
+  } else if (descriptor.is_barrier()) {
+    barriers_.insert(
+        std::ranges::upper_bound(barriers_, descriptor.lsn, {}, &RecordDescriptor::lsn),
+        descriptor);
   } else {
-    last_zero_range_lsn_ = std::max(last_zero_range_lsn_, record.descriptor.lsn);
+    last_zero_range_lsn_ = std::max(last_zero_range_lsn_, descriptor.lsn);
   }
 }
 
@@ -170,6 +175,9 @@ void VolumeLog::free_record(CachedRecord& record) {
   }
   if (record.descriptor.has_sectors()) {
     cache_.index.erase(record);
+  } else if (record.descriptor.is_barrier()) {
+    barriers_.erase(
+        std::ranges::lower_bound(barriers_, record.descriptor.lsn, {}, &RecordDescriptor::lsn));
   } else {
     zero_ranges_.remove(record.descriptor);
   }
@@ -214,8 +222,9 @@ void VolumeLog::commit_through(Lsn lsn) {
       free_superseded_records(descriptor);
       continue;
     }
+    const Lsn barrier_lsn = find_previous_barrier(descriptor.lsn).lsn;
     cache_.index.visit_records(get_volume_id(), descriptor.page_index, [&](CachedRecord& other) {
-      if (other.descriptor.lsn < descriptor.lsn) {
+      if (other.descriptor.lsn < descriptor.lsn && other.descriptor.lsn > barrier_lsn) {
         free_record(other);
       }
     });
@@ -239,16 +248,19 @@ void VolumeLog::discard_uncommitted(const std::function<bool(const RecordDescrip
 
 void VolumeLog::free_superseded_records(const RecordDescriptor& successor) {
   if (successor.has_sectors()) {
-    free_superseded_records(successor.page_index);
-  } else {
+    free_superseded_records(successor.page_index, successor.lsn);
+  } else if (successor.is_discard()) {
     add_discard(successor);
   }
 }
 
-void VolumeLog::free_superseded_records(uint64_t page_index) {
-  const auto latest_records = find_latest_records(page_index, zero_ranges_.find_lsn(page_index));
+void VolumeLog::free_superseded_records(uint64_t page_index, Lsn lsn) {
+  const Lsn barrier_lsn = find_previous_barrier(lsn).lsn;
+  // A damaged log may lack the next barrier, until a replay reaches it.
+  const Lsn max_lsn = entry_.is_damaged ? lsn : std::min(commit_lsn_, find_next_barrier_lsn(lsn));
+  const auto latest_records = find_latest_records(page_index, max_lsn);
   cache_.index.visit_records(get_volume_id(), page_index, [&](CachedRecord& record) {
-    if (record.descriptor.lsn <= commit_lsn_ &&
+    if (record.descriptor.lsn > barrier_lsn && record.descriptor.lsn <= max_lsn &&
         std::ranges::find(latest_records, &record) == latest_records.end()) {
       free_record(record);
     }
@@ -256,12 +268,14 @@ void VolumeLog::free_superseded_records(uint64_t page_index) {
 }
 
 std::array<CachedRecord*, sectors_per_page> VolumeLog::find_latest_records(uint64_t page_index,
-                                                                           Lsn zero_lsn) const {
+                                                                           Lsn zero_lsn,
+                                                                           Lsn max_lsn) const {
   charge_work(record_visit_cost);
+  max_lsn = std::min(max_lsn, commit_lsn_);
   std::array<CachedRecord*, sectors_per_page> latest_records{};
   cache_.index.visit_records(get_volume_id(), page_index, [&](CachedRecord& record) {
     const RecordDescriptor& descriptor = record.descriptor;
-    if (descriptor.lsn <= zero_lsn || descriptor.lsn > commit_lsn_) {
+    if (descriptor.lsn <= zero_lsn || descriptor.lsn > max_lsn) {
       return;
     }
     for (CachedRecord*& latest :
@@ -272,10 +286,10 @@ std::array<CachedRecord*, sectors_per_page> VolumeLog::find_latest_records(uint6
   return latest_records;
 }
 
-PageLookup VolumeLog::read_sectors(uint64_t offset_bytes, MutableBytes output) {
+PageLookup VolumeLog::read_sectors(uint64_t offset_bytes, MutableBytes output, Lsn max_lsn) {
   const uint64_t page_index = offset_bytes / page_bytes;
-  const Lsn zero_lsn = zero_ranges_.find_lsn(page_index);
-  const auto latest_records = find_latest_records(page_index, zero_lsn);
+  const Lsn zero_lsn = zero_ranges_.find_lsn(page_index, max_lsn);
+  const auto latest_records = find_latest_records(page_index, zero_lsn, max_lsn);
 
   PageLookup lookup;
   for (uint32_t sector = offset_bytes % page_bytes / sector_bytes; !output.empty();) {
@@ -373,6 +387,7 @@ void VolumeLog::check_invariants() const {
   DCHECK(last_committed_ == nullptr || last_committed_->descriptor.lsn <= commit_lsn_);
   const CachedRecord* first_uncommitted = records_.get_successor(last_committed_);
   DCHECK(first_uncommitted == nullptr || first_uncommitted->descriptor.lsn > commit_lsn_);
+  DCHECK_LE(barriers_.size(), records_.size());
   DCHECK_EQ(cleanup_.page_ranges.empty(), cleanup_.page_count == 0);
   DCHECK(!has_obsolete_records() || cleanup_.is_queued);
   DCHECK(!records_.empty() || (zero_ranges_.is_empty() && cleanup_.next_swept_record == nullptr));

@@ -6,6 +6,8 @@
 // - Only committed records are readable.
 // - A record above the checkpoint is freed only once committed successors cover all its sectors
 //   (safety rule 2). So there are LSN gaps below commit_lsn, but none above it in a complete log.
+// - Only a checkpoint frees a barrier, and no record supersedes one across it (rule S11). For that,
+//   the log gets each barrier before any later record, unless it is damaged.
 // - Records that a checkpoint or a discard has made obsolete are freed in slices. One below the
 //   checkpoint may be older than its home extent, so no role begins while is_releasing().
 #pragma once
@@ -58,6 +60,20 @@ class VolumeLog {
   // replay or a mirror session ends that.
   bool has_unverified_end() const { return has_unverified_end_; }
 
+  // Ascending, uncommitted ones included.
+  std::span<const RecordDescriptor> get_barriers() const { return barriers_; }
+  // Returns the first barrier above `lsn`, or UINT64_MAX. Only records below it can supersede the
+  // one at `lsn`.
+  Lsn find_next_barrier_lsn(Lsn lsn) const {
+    const auto barrier = std::ranges::upper_bound(barriers_, lsn, {}, &RecordDescriptor::lsn);
+    return barrier != barriers_.end() ? barrier->lsn : UINT64_MAX;
+  }
+  // Returns the last barrier below `lsn`, or one with all fields 0.
+  RecordDescriptor find_previous_barrier(Lsn lsn) const {
+    const auto barrier = std::ranges::lower_bound(barriers_, lsn, {}, &RecordDescriptor::lsn);
+    return barrier != barriers_.begin() ? barrier[-1] : RecordDescriptor();
+  }
+
   // No journal may copy the records from `lsn` on, which are uncommitted.
   void set_withheld_lsn(std::optional<Lsn> lsn) { withheld_lsn_ = lsn.value_or(UINT64_MAX); }
   Lsn get_last_journalable_lsn() const { return std::min(get_last_lsn(), withheld_lsn_ - 1); }
@@ -108,11 +124,13 @@ class VolumeLog {
   // Releases all records, and marks the log damaged until a resync or a replay has rebuilt it.
   void invalidate();
 
-  // Copies the latest committed contents of consecutive sectors of one page to `output`.
-  PageLookup read_sectors(uint64_t offset_bytes, MutableBytes output);
+  // Copies the latest committed contents of consecutive sectors of one page to `output`. This and
+  // the next function ignore the records above `max_lsn`.
+  PageLookup read_sectors(uint64_t offset_bytes, MutableBytes output, Lsn max_lsn = UINT64_MAX);
   // Returns the latest committed record for each sector of the page that no discard has followed.
-  std::array<CachedRecord*, sectors_per_page> find_latest_records(uint64_t page_index) const {
-    return find_latest_records(page_index, zero_ranges_.find_lsn(page_index));
+  std::array<CachedRecord*, sectors_per_page> find_latest_records(uint64_t page_index,
+                                                                  Lsn max_lsn = UINT64_MAX) const {
+    return find_latest_records(page_index, zero_ranges_.find_lsn(page_index, max_lsn), max_lsn);
   }
   // Returns whether any record, committed or not, may overlap the page.
   bool may_overlap(uint64_t page_index) const;
@@ -162,9 +180,15 @@ class VolumeLog {
   // The committed discards whose records have yet to be freed. They are found by page or, if the
   // log has fewer records than that, by one sweep of the log for all discards.
   struct Cleanup {
-    std::vector<std::pair<uint64_t, uint64_t>> page_ranges;  // The next and the end page_index.
-    uint64_t page_count = 0;                                 // Of page_ranges.
-    CachedRecord* next_swept_record = nullptr;               // Null between sweeps.
+    struct Discard {
+      uint64_t next_page_index = 0;
+      uint64_t end_page_index = 0;
+      Lsn lsn = 0;
+    };
+
+    std::vector<Discard> page_ranges;
+    uint64_t page_count = 0;                    // Of page_ranges.
+    CachedRecord* next_swept_record = nullptr;  // Null between sweeps.
     Lsn sweep_end_lsn = 0;
     bool needs_sweep = false;
     bool is_invalidating = false;
@@ -182,15 +206,16 @@ class VolumeLog {
   void link_record(CachedRecord* position, CachedRecord& record);
   void free_record(CachedRecord& record);
   void free_superseded_records(const RecordDescriptor& successor);
-  void free_superseded_records(uint64_t page_index);
+  // Frees those of the page that no barrier separates from `lsn`.
+  void free_superseded_records(uint64_t page_index, Lsn lsn);
   void add_discard(const RecordDescriptor& descriptor);
   void release_first_record();
   void free_last_invalidated_record();
   void free_next_discarded_page();
   void sweep_next_record();
-  // Returns the latest committed record for each sector, ignoring those up to `zero_lsn`.
-  std::array<CachedRecord*, sectors_per_page> find_latest_records(uint64_t page_index,
-                                                                  Lsn zero_lsn) const;
+  // Returns the latest committed record for each sector, above `zero_lsn` and up to `max_lsn`.
+  std::array<CachedRecord*, sectors_per_page> find_latest_records(uint64_t page_index, Lsn zero_lsn,
+                                                                  Lsn max_lsn) const;
   void store_complete_lsn(Lsn lsn);
   void store_record_count(uint32_t record_count, bool is_changing);
 
@@ -198,6 +223,7 @@ class VolumeLog {
   const uint32_t volume_index_;
   VolumeEntry entry_;
   IntrusiveList<CachedRecord, std::identity> records_;
+  std::vector<RecordDescriptor> barriers_;
   Cleanup cleanup_;
   std::vector<LogCursor*> cursors_;
   CachedRecord* last_committed_ = nullptr;

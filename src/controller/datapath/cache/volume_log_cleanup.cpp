@@ -60,8 +60,8 @@ void VolumeLog::add_discard(const RecordDescriptor& descriptor) {
   zero_ranges_.add(descriptor);
   cleanup_.page_count += descriptor.get_page_count();
   if (cleanup_.page_count <= records_.size() && !cleanup_.needs_sweep) {
-    cleanup_.page_ranges.emplace_back(uint64_t{descriptor.page_index},
-                                      descriptor.get_end_page_index());
+    cleanup_.page_ranges.push_back(
+        {descriptor.page_index, descriptor.get_end_page_index(), descriptor.lsn});
   } else {
     cleanup_.page_ranges.clear();
     cleanup_.page_count = 0;
@@ -110,8 +110,8 @@ void VolumeLog::free_last_invalidated_record() {
 }
 
 void VolumeLog::free_next_discarded_page() {
-  auto& [page_index, end_page_index] = cleanup_.page_ranges.back();
-  free_superseded_records(page_index);
+  auto& [page_index, end_page_index, lsn] = cleanup_.page_ranges.back();
+  free_superseded_records(page_index, lsn);
   --cleanup_.page_count;
   if (++page_index == end_page_index) {
     cleanup_.page_ranges.pop_back();
@@ -128,7 +128,9 @@ void VolumeLog::sweep_next_record() {
   CachedRecord& record = *cleanup_.next_swept_record;
   const RecordDescriptor& descriptor = record.descriptor;
   cleanup_.next_swept_record = descriptor.lsn < cleanup_.sweep_end_lsn ? record.next : nullptr;
-  if (descriptor.has_sectors() && descriptor.lsn < zero_ranges_.find_lsn(descriptor.page_index)) {
+  if (descriptor.has_sectors() &&
+      descriptor.lsn <
+          zero_ranges_.find_lsn(descriptor.page_index, find_next_barrier_lsn(descriptor.lsn))) {
     free_record(record);
   }
 }

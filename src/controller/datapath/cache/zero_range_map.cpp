@@ -20,8 +20,7 @@ void visit_blocks(const RecordDescriptor& descriptor, Visitor visit) {
 
 void ZeroRangeMap::add(const RecordDescriptor& descriptor) {
   visit_blocks(descriptor, [&](int level, uint64_t block_index) {
-    Lsn& lsn = levels_[level][block_index];
-    lsn = std::max(lsn, descriptor.lsn);
+    levels_[level].emplace(block_index, descriptor.lsn);
     used_level_mask_ |= 1U << level;
   });
 }
@@ -29,22 +28,20 @@ void ZeroRangeMap::add(const RecordDescriptor& descriptor) {
 void ZeroRangeMap::remove(const RecordDescriptor& descriptor) {
   visit_blocks(descriptor, [&](int level, uint64_t block_index) {
     auto& blocks = levels_[level];
-    if (const auto block = blocks.find(block_index);
-        block != blocks.end() && block->second == descriptor.lsn) {
-      blocks.erase(block);
-    }
+    blocks.erase({block_index, descriptor.lsn});
     if (blocks.empty()) {
       used_level_mask_ &= ~(1U << level);
     }
   });
 }
 
-Lsn ZeroRangeMap::find_lsn(uint64_t page_index) const {
+Lsn ZeroRangeMap::find_lsn(uint64_t page_index, Lsn max_lsn) const {
   Lsn lsn = 0;
   for (uint32_t mask = used_level_mask_; mask != 0; mask &= mask - 1) {
     const int level = std::countr_zero(mask);
     const auto& blocks = levels_[level];
-    if (const auto block = blocks.find(page_index >> level); block != blocks.end()) {
+    auto block = blocks.upper_bound({page_index >> level, max_lsn});
+    if (block != blocks.begin() && (--block)->first == page_index >> level) {
       lsn = std::max(lsn, block->second);
     }
   }

@@ -45,6 +45,9 @@ JournalReplay::State JournalReplay::poll() {
   if (has_failed()) {
     return State::damaged;
   }
+  if (space_policy_ == SpacePolicy::omit && is_waiting_for_frame()) {
+    return State::cache_full;
+  }
   if (slice_cost_ >= max_slice_cost || loading_lsns_.size() < load_count) {
     return State::runnable;
   }
@@ -129,7 +132,7 @@ void JournalReplay::commit_record(const RecordDescriptor& descriptor) {
     log_.end_backfill();
   }
   log_.commit_through(descriptor.lsn);
-  slice_cost_ += descriptor.has_sectors() ? 0 : zero_range_cost;
+  slice_cost_ += descriptor.is_discard() ? zero_range_cost : 0;
 }
 
 void JournalReplay::load_record(const RecordDescriptor& descriptor) {
@@ -138,8 +141,14 @@ void JournalReplay::load_record(const RecordDescriptor& descriptor) {
     // Frees superseded records, so that the log needs no more frames than its old owner's did.
     log_.commit_through((loading_lsns_.empty() ? descriptor.lsn : *loading_lsns_.begin()) - 1);
   }
+  if (descriptor.lsn > end_lsn_) {
+    return;
+  }
+  if (descriptor.is_barrier()) {
+    return add_record(descriptor, Bytes());  // Before the loads of later records can end.
+  }
   CachedRecord* cached = log_.find_record(descriptor);
-  if (descriptor.lsn <= end_lsn_ && (cached == nullptr || !log_.verify_data(*cached))) {
+  if (cached == nullptr || !log_.verify_data(*cached)) {
     loading_lsns_.insert(descriptor.lsn);
     reader_.request_data(descriptor);
   }
@@ -165,11 +174,12 @@ void JournalReplay::receive_data(const RecordDescriptor& descriptor, Finding fin
   }
 }
 
-// An omitted record is left for the next replay: later ones may free space, or supersede it.
+// An omitted record is left for the next replay: later ones may free space, or supersede it. But
+// no record may follow an omitted barrier (rule S11).
 bool JournalReplay::insert_record(const RecordDescriptor& descriptor, std::optional<Bytes> data) {
   if (log_.find_record(descriptor.lsn) != nullptr || make_frame_available_()) {
     log_.insert(descriptor, data);
-  } else if (space_policy_ == SpacePolicy::wait) {
+  } else if (space_policy_ == SpacePolicy::wait || descriptor.is_barrier()) {
     return false;
   } else {
     has_lacked_frame_ = true;

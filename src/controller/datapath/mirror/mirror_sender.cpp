@@ -39,6 +39,9 @@ bool MirrorSender::poll() {
   if (link_ == nullptr) {
     return false;
   }
+  if (phase_ == Phase::resyncing && !send_barriers()) {
+    return true;
+  }
   for (; live_.get_next() != nullptr; live_.advance()) {
     const CachedRecord& record = *live_.get_next();
     if (!link_->request_live_send() ||
@@ -72,12 +75,28 @@ CachedRecord* MirrorSender::find_next_backlog_record() const {
   return is_backlog ? record : nullptr;
 }
 
+bool MirrorSender::send_barriers() {
+  for (;;) {
+    const Lsn lsn = log_.find_next_barrier_lsn(sent_barrier_lsn_);
+    if (lsn > attach_lsn_) {
+      return true;
+    }
+    if (!link_->can_send_backlog()) {
+      return false;
+    }
+    link_->send_backlog_record(log_.find_previous_barrier(lsn + 1), {});
+    sent_barrier_lsn_ = lsn;
+  }
+}
+
 bool MirrorSender::send_backlog() {
   while (CachedRecord* record = find_next_backlog_record()) {
     if (!link_->can_send_backlog() || !log_.verify_data(*record)) {
       return false;
     }
-    link_->send_backlog_record(record->descriptor, log_.get_data(*record));
+    if (!record->descriptor.is_barrier()) {
+      link_->send_backlog_record(record->descriptor, log_.get_data(*record));
+    }
     if (order_ == ResyncOrder::newest_first) {
       backlog_.retreat();
       backlog_.prefetch_previous();

@@ -14,6 +14,7 @@ enum class ResyncOrder : uint8_t { newest_first, oldest_first };
 //
 // Records above the commit_lsn of the moment of attachment form the live stream. The older ones
 // that the partner lacks form the backlog, which can only shrink, so a resync ends under any load.
+// The backlog's barriers precede both, so the partner frees no record across one (rule S11).
 // Before it ends, the owner verifies its suspect copies of the rest, and awaits the repair of
 // every record that it has found corrupt.
 class MirrorSender {
@@ -51,6 +52,8 @@ class MirrorSender {
   enum class Phase : uint8_t { resyncing, awaiting_resync_ack, in_sync };
 
   CachedRecord* find_next_backlog_record() const;
+  // These two return whether they have sent all.
+  bool send_barriers();
   bool send_backlog();
   bool scrub_records();
   LogPosition get_position() const;
@@ -66,6 +69,7 @@ class MirrorSender {
   LogCursor backlog_;
   RecordScrubber scrubber_;
   Phase phase_;
+  Lsn sent_barrier_lsn_ = partner_lsn_;
   Lsn sent_lsn_;
   Lsn acknowledged_lsn_;
   std::deque<Lsn> withheld_lsns_;  // Ascending, and uncommitted.

@@ -129,6 +129,19 @@ Volume* Shard::find_volume(VolumeId volume_id) const {
   return entry != volumes_by_id_.end() ? entry->second : nullptr;
 }
 
+StatusOr<BarrierGate*> Shard::find_barrier_gate(VolumeId volume_id) const {
+  Volume* volume = find_volume(volume_id);
+  if (volume == nullptr || volume->get_owner() == nullptr || is_isolated_) {
+    return absl::UnavailableError(
+        fmt::format("this controller does not serve volume {}", volume_id));
+  }
+  if (BarrierGate* gate = volume->get_owner()->get_barrier_gate()) {
+    return gate;
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("volume {} is not in the store of format level 4", volume_id));
+}
+
 VolumeDirectory::Entry Shard::get_entry(size_t index) const {
   Volume& volume = *volumes_[index];
   return {.log = volume.get_log(),

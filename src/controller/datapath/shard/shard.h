@@ -41,6 +41,8 @@ class Shard : private MirrorLinkHandler, private VolumeDirectory {
   void find_lost_ranges(LostRangeQuery query) {
     partition_storage_.find_lost_ranges(std::move(query));
   }
+  // Fails unless this controller serves the volume, from the store.
+  StatusOr<BarrierGate*> find_barrier_gate(VolumeId volume_id) const;
 
   void open_link(DetachedChannel channel, SessionId session_id, LinkGauge& gauge);
   MirrorLink* get_link() const { return context_.link.get(); }

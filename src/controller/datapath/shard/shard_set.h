@@ -15,6 +15,7 @@
 
 namespace dyad {
 
+class BarrierGate;
 class Shard;
 
 // These run on the control reactor.
@@ -43,18 +44,17 @@ class ShardSet : public VolumeService {
   void collect_report(Callback<void(ShardReport)> on_collected);
   void find_lost_ranges(LostRangeQuery query);
 
-  // These five are defined in shard_set_versions.cpp, and version_requests.h has their protocol.
+  // These four are defined in shard_set_versions.cpp, and version_requests.h has their protocol.
   // Makes each volume hold its writes and append a barrier. It succeeds once all are committed.
   // Either of the next two calls must follow, also after a failure.
-  void append_barriers(BarrierRequest request, Callback<void(Status)> on_done);
+  void append_barriers(const BarrierRequest& request, Callback<void(Status)> on_done);
   // Ends the holds. It succeeds only if each has a committed barrier, and was never interrupted.
   // The result has the order of `request.volume_ids`.
-  void release_barriers(BarrierRequest request,
+  void release_barriers(const BarrierRequest& request,
                         Callback<void(StatusOr<std::vector<FrozenVersion>>)> on_done);
   // Ends the holds without confirming them, which deletes their versions.
-  void abandon_barriers(BarrierRequest request);
+  void abandon_barriers(const BarrierRequest& request);
   void wait_for_version(VersionWait wait);
-  void read_version(VersionRead read);
 
   // Reads the state of the probes without waiting for any shard, and starts the next ones.
   DataPathSample sample_health(SessionId session_id);
@@ -95,6 +95,10 @@ class ShardSet : public VolumeService {
   void post_reservation_change(Reactor& origin, ReservationChange change);
   // Runs `work` for each shard index on that shard's reactor, and then `on_done` here.
   void run_on_shards(const std::function<void(uint32_t)>& work, Callback<void()> on_done = nullptr);
+  // It gets a volume's index in the request, and runs on that volume's reactor.
+  using GateWork = std::function<void(size_t, const StatusOr<BarrierGate*>&)>;
+  void run_on_gates(std::span<const VolumeId> volume_ids, const GateWork& work);
+  Callback<void(Status)> bind_to_control_reactor(Callback<void(Status)> callback);
 
   Reactor& control_reactor_;
   const std::vector<Reactor*> io_reactors_;

@@ -75,6 +75,20 @@ void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request, uint6
   }
 }
 
+void append_barrier(VolumeLog& log, Epoch epoch, uint32_t frozen_version_id,
+                    uint32_t next_version_id) {
+  const Lsn lsn = log.get_last_lsn() + 1;
+  RecordDescriptor descriptor{.lsn = lsn,
+                              .volume_id = log.get_volume_id(),
+                              .epoch = epoch,
+                              .page_index = frozen_version_id,
+                              .kind = RecordKind::barrier,
+                              .commit_distance = lsn - log.get_commit_lsn(),
+                              .argument = next_version_id};
+  descriptor.update_checksum();
+  log.append(descriptor, {});
+}
+
 Bytes find_record_data(const IoRequest& request, const RecordDescriptor& descriptor) {
   const uint64_t offset_bytes = descriptor.get_volume_offset();
   if (offset_bytes < request.offset_bytes ||

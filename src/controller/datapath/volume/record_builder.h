@@ -18,6 +18,9 @@ size_t count_records(const IoRequest& request, uint64_t end_position);
 // it zeroes. The caller has made the frames available.
 void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request, uint64_t end_position,
                     bool allows_patterns);
+// The caller has made a frame available.
+void append_barrier(VolumeLog& log, Epoch epoch, uint32_t frozen_version_id,
+                    uint32_t next_version_id);
 
 // Returns the data that `request` would give a `data` record with this descriptor, or nothing.
 Bytes find_record_data(const IoRequest& request, const RecordDescriptor& descriptor);

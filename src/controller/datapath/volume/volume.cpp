@@ -53,6 +53,9 @@ void Volume::apply_assignment(VolumeAssignment assignment) {
     }
   }
   assume_role();
+  if (owner_ != nullptr && owner_->is_restoring()) {
+    interrupt_started_write();
+  }
   apply_policy();
   request_poll_(*this);
 }
@@ -61,15 +64,19 @@ void Volume::end_role() {
   if (owner_ != nullptr) {
     owner_->abandon_requests(AbandonScope::all);
   }
-  if (queue_.has_started_write()) {
-    complete_request(queue_.take_first(RequestClass::large_write), IoStatus::busy);
-  }
+  interrupt_started_write();
   requeue_offered_writes();
   queue_.interrupt_partly_written_requests();
   owner_.reset();
   takeover_.reset();
   storage_.reset();
   receiver_.reset();
+}
+
+void Volume::interrupt_started_write() {
+  if (queue_.has_started_write()) {
+    complete_request(queue_.take_first(RequestClass::large_write), IoStatus::busy);
+  }
 }
 
 void Volume::begin_deletion() {
@@ -180,6 +187,9 @@ Status Volume::route_requests(Forwarder& forwarder) {
   if (owner_ != nullptr) {
     RETURN_IF_ERROR(accept_attach());
     owner_->commit_writes();
+    if (BarrierGate* gate = owner_->get_barrier_gate()) {
+      gate->poll();
+    }
     owner_->resume_queued_reads();
   } else if (is_forwarding()) {
     route_to_partner(queued_reservation_commands_, forwarder);
@@ -217,6 +227,9 @@ RequestClassMask Volume::get_startable_classes() const {
   RequestClassMask classes = queue_.get_waiting_classes();
   if (owner_ != nullptr && !shard_.cache.file.get_header().accepts_writes()) {
     classes &= read_classes;  // Safety rule 11.
+  }
+  if (owner_ != nullptr && owner_->is_holding_writes()) {
+    classes &= read_classes;  // Rule S11.
   }
   if (owner_ != nullptr && owner_->has_pending_reservation_change()) {
     classes &= ~make_class_mask(RequestClass::reservation_report);

@@ -69,6 +69,7 @@ class Volume {
  private:
   bool is_quarantined() const { return quarantine_timer_ != nullptr; }
   void end_role();
+  void interrupt_started_write();
   void assume_role();
   void apply_policy();
   bool is_forwarding() const;

@@ -38,6 +38,18 @@ VolumeOwner::VolumeOwner(ShardContext& shard, VolumeStorage& storage, VolumeLog&
       write_through_(*store_, assignment.policy.revocations, queued_writes, on_progress),
       reads_(shard, log, *store_, assignment, write_through_.get_requests(), on_progress),
       loader_(shard, log, *journal_, on_progress) {
+  if (VersionStore* versions = store_->get_version_store()) {
+    const auto send_barrier = [this] {
+      if (sender_) {
+        sender_->poll();  // Spends the credit before another volume counts it.
+      }
+    };
+    barrier_gate_.emplace(
+        shard.reactor, *versions, log, assignment.target.epoch,
+        BarrierGate::Callbacks{.can_append = [this] { return can_append_barrier(); },
+                               .on_append = send_barrier,
+                               .on_progress = on_progress});
+  }
   // Without a takeover's journal, the mode's sinks hold the records of earlier epochs.
   log_.commit_through(journal_->is_active() ? journal_->get_sink().get_marked_lsn()
                                             : assignment.get_inherited_lsn());
@@ -61,6 +73,9 @@ void VolumeOwner::update_mode() {
 
 void VolumeOwner::apply_mode() {
   store_->follow_assignment();
+  if (barrier_gate_) {
+    barrier_gate_->follow_store();
+  }
   if (const uint64_t generation = assignment_.policy.revocations.get_last_generation();
       std::exchange(barrier_generation_, generation) != generation) {
     barrier_lsn_ = log_.get_last_lsn();
@@ -399,6 +414,19 @@ bool VolumeOwner::reserve_cache_space(size_t record_count) {
          (!is_partner_required() || shard_.link->get_credit_count() >= record_count);
 }
 
+// A barrier passes the budgets of writes, so it needs only one free frame.
+bool VolumeOwner::can_append_barrier() {
+  const Lsn last_lsn = log_.get_last_lsn() + 1;
+  return !assignment_.should_hand_over && can_add_records() &&
+         shard_.cache.file.get_header().accepts_writes() &&
+         last_lsn - log_.get_commit_lsn() <= max_uncommitted_record_count &&
+         (!journal_->is_active() ||
+          (journal_->get_sink().is_ready() &&
+           journal_->get_sink().has_space(last_lsn,
+                                          get_destage_health().retains_journal_space()))) &&
+         reserve_cache_space(1);
+}
+
 // A ring has no way around a failed drive, so a copy in it might never be committed.
 bool VolumeOwner::can_rewrite_record() {
   const bool has_ring = !assignment_.store && !assignment_.record.uses_journal_pool;
@@ -468,6 +496,7 @@ bool VolumeOwner::poll() {
     has_work |= sender_->poll();
   }
   has_work |= loader_.poll();
+  has_work |= barrier_gate_ && barrier_gate_->is_waiting();
   has_work |= announcement_gate_.release_records(shard_.link.get());
   return journal_->poll() || has_work;
 }
@@ -482,6 +511,10 @@ bool VolumeOwner::tick(bool may_trim) {
     uncommitted_slices_.pop_front();
   }
   Lsn urgent_lsn = journal_->get_urgent_lsn();
+  if (barrier_gate_) {
+    barrier_gate_->follow_store();
+    urgent_lsn = std::max(urgent_lsn, barrier_gate_->get_urgent_lsn());
+  }
   if (const DestageHealth health = get_destage_health(); health.is_stalled) {
     stall_check_end_time_ = shard_.reactor.get_time() + stall_check_duration;
     rewrite_unjournaled_records();
@@ -507,6 +540,9 @@ void VolumeOwner::abandon_requests(AbandonScope scope) {
       add_read_barrier(request, request.progress.awaited_sequence);
       complete_request(uncommitted_writes_.erase(request), IoStatus::busy);
     }
+  }
+  if (barrier_gate_ && scope == AbandonScope::all) {
+    barrier_gate_->abandon_requests();
   }
   write_through_.abandon_requests(scope);
   reads_.abandon_requests();

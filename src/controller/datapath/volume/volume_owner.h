@@ -10,6 +10,7 @@
 
 #include "controller/datapath/forwarding/announcement_gate.h"
 #include "controller/datapath/mirror/mirror_sender.h"
+#include "controller/datapath/volume/barrier_gate.h"
 #include "controller/datapath/volume/read_path.h"
 #include "controller/datapath/volume/record_loader.h"
 #include "controller/datapath/volume/record_rewriter.h"
@@ -32,8 +33,14 @@ class VolumeOwner {
   MirrorSender* get_sender() { return sender_ ? &*sender_ : nullptr; }
   RecordLoader& get_loader() { return loader_; }
   const VolumeJournal& get_journal() const { return *journal_; }
+  // Returns null if the volume's store has no snapshots.
+  BarrierGate* get_barrier_gate() { return barrier_gate_ ? &*barrier_gate_ : nullptr; }
 
-  bool is_accepting_requests() const { return !assignment_.should_hand_over && can_add_records(); }
+  bool is_accepting_requests() const {
+    return !assignment_.should_hand_over && !is_restoring() && can_add_records();
+  }
+  bool is_restoring() const { return barrier_gate_ && barrier_gate_->is_restoring(); }
+  bool is_holding_writes() const { return barrier_gate_ && barrier_gate_->is_holding_writes(); }
   // A handover still lets a write that has started add its other slices.
   bool can_add_records() const;
   // A report must wait, since the host that asked for the change may have lost its connection.
@@ -95,6 +102,7 @@ class VolumeOwner {
   bool overlaps_stall_cause(const DestageHealth& health, uint64_t offset_bytes,
                             uint64_t length_bytes) const;
   bool reserve_cache_space(size_t record_count);
+  bool can_append_barrier();
   bool can_rewrite_record();
   void rewrite_unjournaled_records();
 
@@ -138,6 +146,7 @@ class VolumeOwner {
   RecordLoader loader_;
   RecordRewriter rewriter_{log_, assignment_};
   std::unique_ptr<SharedAccess> shared_access_;
+  std::optional<BarrierGate> barrier_gate_;
 };
 
 }  // namespace dyad

@@ -264,14 +264,17 @@ bool MapLookups::try_check_liveness(BlockMove& move, PageUse& use) {
   move.value = result.value;
   if (is_live && context_.catalog.is_deleted(key.family_id, key.version_id)) {
     is_live = false;
-    for (const VersionId reader_id : context_.catalog.get_readable_versions(key.family_id)) {
-      if (!is_live &&
-          context_.catalog.inherits_from(key.family_id, reader_id, move.source.key.version_id)) {
+    const VersionCatalog& catalog = context_.catalog;
+    VersionId hiding_id = 0;  // Its record hides the source from all its descendants.
+    for (const VersionId reader_id : catalog.get_readable_versions(key.family_id)) {
+      if (!is_live && catalog.inherits_from(key.family_id, reader_id, move.source.key.version_id) &&
+          (hiding_id == 0 || !catalog.inherits_from(key.family_id, reader_id, hiding_id))) {
         key.version_id = reader_id;
         if (!search_levels(key, {&result, 1}, &use)) {
           return false;
         }
         is_live = is_source(result, move.source);
+        hiding_id = result.version_id > move.source.key.version_id ? result.version_id : 0;
       }
     }
   }

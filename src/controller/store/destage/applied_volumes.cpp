@@ -4,23 +4,28 @@
 
 namespace dyad {
 
-std::string encode_applied_volumes(const AppliedVolumes& volumes) {
-  const AppliedVolumesHeader header{.volume_count = static_cast<uint32_t>(volumes.size())};
-  std::string section(view_text(view_struct(header)));
-  for (const auto& [volume_id, volume] : volumes) {
-    section.append(view_text(view_struct(volume)));
+std::string encode_volumes_section(const VolumesSection& contents) {
+  AppliedVolumesHeader header{.volume_count = static_cast<uint32_t>(contents.volumes.size()),
+                              .lost_version_id = contents.lost_version_id};
+  std::string records;
+  for (const auto& [volume_id, volume] : contents.volumes) {
+    records.append(view_text(view_struct(volume)));
   }
-  return section;
+  for (const auto& [family_id, chains] : contents.chains) {
+    header.chain_count += chains.size();
+    records.append(view_text(std::as_bytes(std::span(chains))));
+  }
+  return std::string(view_text(view_struct(header))) + records;
 }
 
-StatusOr<AppliedVolumes> decode_applied_volumes(Bytes section) {
-  AppliedVolumes volumes;
+StatusOr<VolumesSection> decode_volumes_section(Bytes section) {
   if (section.empty()) {
-    return volumes;
+    return VolumesSection();
   }
   const size_t section_bytes = section.size();
   const auto header = take_struct<AppliedVolumesHeader>(section);
-  if (!header || section_bytes != get_applied_volumes_bytes(header->volume_count)) {
+  if (!header ||
+      section_bytes != get_volumes_section_bytes(header->volume_count, header->chain_count)) {
     return make_input_error("the root's list of volumes has an invalid size of {} bytes",
                             section_bytes);
   }
@@ -28,19 +33,35 @@ StatusOr<AppliedVolumes> decode_applied_volumes(Bytes section) {
     return make_input_error("the root's list of volumes has the unknown version={}",
                             header->version);
   }
-  while (const auto volume = take_struct<AppliedVolume>(section)) {
-    if (!is_valid_key({0, volume->family_id, volume->version_id}, 1) ||
-        (!volumes.empty() && volume->volume_id <= volumes.rbegin()->first)) {
+  VolumesSection contents{.lost_version_id = header->lost_version_id};
+  AppliedVolumes& volumes = contents.volumes;
+  while (volumes.size() < header->volume_count) {
+    const AppliedVolume volume = take_struct<AppliedVolume>(section).value();
+    if (!is_valid_key({0, volume.family_id, volume.version_id}, 1) ||
+        (!volumes.empty() && volume.volume_id <= volumes.rbegin()->first)) {
       return make_input_error("the root's list of volumes has an invalid entry for volume_id={}",
-                              volume->volume_id);
+                              volume.volume_id);
     }
-    volumes.emplace_hint(volumes.end(), volume->volume_id, *volume);
+    volumes.emplace_hint(volumes.end(), volume.volume_id, volume);
   }
-  return volumes;
+  while (const auto chain = take_struct<VersionChain>(section)) {
+    if (!contents.chains.empty() && chain->family_id < contents.chains.rbegin()->first) {
+      return make_input_error("the root's versions of family_id={} are out of order",
+                              chain->family_id);
+    }
+    contents.chains[chain->family_id].push_back(*chain);
+  }
+  for (const auto& [family_id, chains] : contents.chains) {
+    if (!VersionTree::is_well_formed(chains)) {
+      return make_input_error("the root's versions of family_id={} are not a tree", family_id);
+    }
+  }
+  return contents;
 }
 
 Status check_applied_volumes(Bytes section, std::span<const VolumeCheckpoint> checkpoints) {
-  ASSIGN_OR_RETURN(const AppliedVolumes volumes, decode_applied_volumes(section));
+  ASSIGN_OR_RETURN(const VolumesSection contents, decode_volumes_section(section));
+  const AppliedVolumes& volumes = contents.volumes;
   for (const VolumeCheckpoint& checkpoint : checkpoints) {
     const auto entry = volumes.find(checkpoint.volume_id);
     const AppliedVolume applied = entry != volumes.end() ? entry->second : AppliedVolume();

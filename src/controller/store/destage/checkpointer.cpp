@@ -3,23 +3,27 @@
 #include <set>
 
 namespace dyad {
+namespace {
 
-void Checkpointer::open(AppliedVolumes volumes) {
-  volumes_ = std::move(volumes);
-  check_deleted_families();
+// The merges for pruning take at most a tenth of the time.
+constexpr int pruning_pause_factor = 9;
+
+}  // namespace
+
+void Checkpointer::open() {
+  check_deletions();
   tasks_.spawn(run_checkpoints());
+  tasks_.spawn(prune_versions());
 }
 
 void Checkpointer::try_start_source(DestageSource& source) {
-  const VolumeId volume_id = source.get_volume().log.get_volume_id();
-  const auto entry = volumes_.find(volume_id);
-  if (entry == volumes_.end() && get_applied_volumes_bytes(volumes_.size() + 1) >
-                                     root_.get_max_section_bytes(RootSection::volumes)) {
-    return;
+  const StoredVolume& volume = source.get_volume();
+  if (const AppliedVolume* entry =
+          catalog_.try_add_volume(volume.log.get_volume_id(), volume.placement.family_id)) {
+    source.start(*entry);
+    const AppliedVolume started = source.get_flushed_entry();
+    catalog_.publish_checkpoint({&started, 1}, {}, {});
   }
-  source.start(entry != volumes_.end() ? &entry->second : nullptr);
-  volumes_[volume_id] = source.get_flushed_entry();
-  publish_volumes();
 }
 
 bool Checkpointer::is_deleted(FamilyId family_id) const {
@@ -29,9 +33,11 @@ bool Checkpointer::is_deleted(FamilyId family_id) const {
          });
 }
 
-void Checkpointer::check_deleted_families() {
+void Checkpointer::check_deletions() {
   if (std::ranges::any_of(
-          volumes_, [this](const auto& entry) { return is_deleted(entry.second.family_id); })) {
+          catalog_.get_volumes(),
+          [this](const auto& entry) { return is_deleted(entry.second.family_id); }) ||
+      !catalog_.list_unswept_families().empty()) {
     request_checkpoint();
   }
 }
@@ -76,30 +82,47 @@ Task<> Checkpointer::run_checkpoints() {
 Task<> Checkpointer::publish_checkpoint() {
   const std::map<SegmentId, SegmentHold> holds = std::exchange(holds_, {});
   std::set<FamilyId> dropped_ids;
-  for (const auto& [volume_id, volume] : volumes_) {
+  for (const auto& [volume_id, volume] : catalog_.get_volumes()) {
     if (is_deleted(volume.family_id) && dropped_ids.insert(volume.family_id).second) {
       services_.map.drop_family(volume.family_id);
     }
+  }
+  const PartitionCatalog::DeletionCounts sweeps = catalog_.list_unswept_families();
+  for (const auto& [family_id, deleted_count] : sweeps) {
+    services_.map.request_sweep(family_id);
   }
   for (DestageSource* source : sources_) {
     source->begin_flush();
   }
   co_await services_.map.flush();
 
-  std::erase_if(volumes_,
-                [&](const auto& entry) { return dropped_ids.contains(entry.second.family_id); });
   dropped_family_count_ += dropped_ids.size();
+  std::vector<AppliedVolume> flushed_volumes;
   for (const DestageSource* source : sources_) {
     if (source->is_started()) {
-      const AppliedVolume entry = source->get_flushed_entry();
-      volumes_[entry.volume_id] = entry;
+      flushed_volumes.push_back(source->get_flushed_entry());
     }
   }
-  publish_volumes();
+  catalog_.publish_checkpoint(flushed_volumes, std::vector(dropped_ids.begin(), dropped_ids.end()),
+                              sweeps);
 }
 
-void Checkpointer::publish_volumes() {
-  root_.publish_section(RootSection::volumes, encode_applied_volumes(volumes_));
+// A dead version gets no new record, so none is left once a sweep has reached the base.
+Task<> Checkpointer::prune_versions() {
+  Condition& condition = services_.context.condition;
+  for (;;) {
+    co_await condition.wait_until(
+        [this] { return !catalog_.get_dead_versions().empty() && is_allowed_(); });
+    const PartitionCatalog::DeadVersions dead_versions = catalog_.get_dead_versions();
+    const TimePoint start_time = services_.context.reactor.get_time();
+    for (const auto& [family_id, intervals] : dead_versions) {
+      services_.map.request_sweep(family_id);
+    }
+    co_await services_.map.finish_merges();
+    catalog_.remove_versions(dead_versions);
+    co_await condition.sleep_for((services_.context.reactor.get_time() - start_time) *
+                                 pruning_pause_factor);
+  }
 }
 
 }  // namespace dyad

@@ -1,30 +1,32 @@
 // Makes what destage has inserted durable, in the order of rule S6: the map with the applied LSNs,
-// the root, and then the volumes' markers. It also drops the deleted families.
+// the root, and then the volumes' markers. It also has the map drop the deleted families and
+// versions.
 #pragma once
 
 #include "controller/datapath/destage/destager.h"
 #include "controller/store/destage/destage_source.h"
-#include "controller/store/runtime/root_committer.h"
+#include "controller/store/destage/partition_catalog.h"
 
 namespace dyad {
 
 class Checkpointer {
  public:
   // `sources` changes in place. A checkpoint begins only while `is_allowed` returns true.
-  Checkpointer(const BlockServices& services, RootCommitter& root,
+  Checkpointer(const BlockServices& services, RootCommitter& root, PartitionCatalog& catalog,
                const std::vector<DestageSource*>& sources, Callback<bool() const> is_allowed)
       : services_(services),
         root_(root),
+        catalog_(catalog),
         sources_(sources),
         is_allowed_(std::move(is_allowed)),
         tasks_(services.context.condition) {}
 
   // Call it once the map is open.
-  void open(AppliedVolumes volumes);
+  void open();
   // Publishes the volume, and starts `source`, unless the root has no room for it yet.
   void try_start_source(DestageSource& source);
-  // Call it after each change of the assignment, and when a source has left.
-  void check_deleted_families();
+  // Call it after each change of the assignment or the catalog, and when a source has left.
+  void check_deletions();
 
   // The map has gained the pages and the discards of `batch`.
   void note_insertion(const DestageBatch& batch);
@@ -44,13 +46,13 @@ class Checkpointer {
   bool is_deleted(FamilyId family_id) const;
   Task<> run_checkpoints();
   Task<> publish_checkpoint();
-  void publish_volumes();
+  Task<> prune_versions();
 
   const BlockServices& services_;
   RootCommitter& root_;
+  PartitionCatalog& catalog_;
   const std::vector<DestageSource*>& sources_;
   const Callback<bool() const> is_allowed_;
-  AppliedVolumes volumes_;
   // Since the last checkpoint began. The segments look empty until the map publishes their pages.
   std::map<SegmentId, SegmentHold> holds_;
   bool has_insertions_ = false;

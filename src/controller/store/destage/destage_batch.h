@@ -21,8 +21,9 @@ struct DestageBatch {
     DestageSource* source = nullptr;  // Null once the volume has left.
     size_t end_index = 0;
     PageRange discarded_pages;
-    Lsn applied_lsn = 0;  // Of the volume, once the map has this slice.
-    Lsn commit_lsn = 0;   // The slice has no effect of a later record.
+    Lsn applied_lsn = 0;       // Of the volume, once the map has this slice.
+    VersionId version_id = 0;  // Of the discard, and of the records after `applied_lsn`.
+    Lsn commit_lsn = 0;        // The slice has no effect of a later record.
   };
 
   // With adopted pages. The map gets all entries in one callback.

@@ -27,9 +27,10 @@ Lsn find_last_lsn(const LatestRecords& records) {
 
 }  // namespace
 
-DestageSource::DestageSource(const BlockServices& services, StoredVolume& volume,
-                             VolumeMarker& marker, Callbacks callbacks)
+DestageSource::DestageSource(const BlockServices& services, const PartitionCatalog& catalog,
+                             StoredVolume& volume, VolumeMarker& marker, Callbacks callbacks)
     : services_(services),
+      catalog_(catalog),
       volume_(volume),
       log_(volume.log),
       marker_(marker),
@@ -75,12 +76,11 @@ void DestageSource::track_time(TimePoint now) {
   }
 }
 
-void DestageSource::start(const AppliedVolume* entry) {
+void DestageSource::start(const AppliedVolume& entry) {
   is_started_ = true;
-  if (entry != nullptr && entry->version_id == volume_.placement.version_id &&
-      entry->lsn <= log_.get_commit_lsn() &&
-      !volume_.assignment.record.is_cut_off(entry->epoch, entry->lsn)) {
-    skipped_lsn_ = entry->lsn;
+  if (entry.lsn <= log_.get_commit_lsn() &&
+      !volume_.assignment.record.is_cut_off(entry.epoch, entry.lsn)) {
+    skipped_lsn_ = entry.lsn;
   }
 }
 
@@ -89,7 +89,7 @@ AppliedVolume DestageSource::get_flushed_entry() const {
           .epoch = volume_.assignment.target.epoch,
           .lsn = std::max(flushed_lsn_, skipped_lsn_),
           .family_id = volume_.placement.family_id,
-          .version_id = volume_.placement.version_id};
+          .version_id = flushed_version_id_};
 }
 
 uint64_t DestageSource::count_pending_pages() const {
@@ -112,9 +112,9 @@ bool DestageSource::can_start_merge(bool may_add_merges) const {
 
 bool DestageSource::can_gather(uint64_t batch_number, bool may_add_merges) const {
   const Lsn limit_lsn = batch_number == batch_number_ ? batch_limit_lsn_ : log_.get_commit_lsn();
-  return is_started_ && !is_waiting_for_data_ &&
+  return is_started_ && !is_waiting_for_data_ && !volume_.awaits_branch &&
          (merger_.has_ready_merge() ||
-          (cursor_lsn_ < limit_lsn &&
+          (cursor_lsn_ < limit_lsn && (!is_waiting_at_barrier_ || get_merge_count() == 0) &&
            (!is_waiting_for_merges_ || can_start_merge(may_add_merges))));
 }
 
@@ -126,6 +126,7 @@ size_t DestageSource::gather_records(DestageBatch& batch, size_t max_record_coun
   }
   missing_record_.reset();
   is_waiting_for_merges_ = false;
+  is_waiting_at_barrier_ = false;
   size_t record_count = 0;
   for (; record_count < max_record_count && !batch.is_full(); ++record_count) {
     if (PageMerger::Merge* merge = merger_.find_ready_merge()) {
@@ -144,7 +145,7 @@ size_t DestageSource::gather_records(DestageBatch& batch, size_t max_record_coun
     cursor_.advance();
     cursor_.prefetch_next();
     ++batch.record_count;
-    if (!descriptor.has_sectors() && descriptor.lsn > skipped_lsn_) {
+    if (descriptor.is_discard() && descriptor.lsn > skipped_lsn_) {
       end_slice(batch, {descriptor.page_index, descriptor.get_end_page_index()});
     }
   }
@@ -161,26 +162,49 @@ size_t DestageSource::gather_records(DestageBatch& batch, size_t max_record_coun
 
 bool DestageSource::gather_record(DestageBatch& batch, CachedRecord& record, bool may_add_merges) {
   const RecordDescriptor& descriptor = record.descriptor;
-  if (descriptor.lsn <= skipped_lsn_ || !descriptor.has_sectors()) {
+  if (descriptor.lsn <= skipped_lsn_ || descriptor.is_discard()) {
     return true;
+  }
+  if (descriptor.is_barrier()) {
+    return gather_barrier(descriptor);
   }
   if (!is_valid_key(volume_.get_key(descriptor.page_index), 1)) {
     log_error("volume {}: record lsn={} lies outside the volume", descriptor.volume_id,
               descriptor.lsn);
     return true;
   }
-  const auto sector_count =
-      std::ranges::count(log_.find_latest_records(descriptor.page_index), &record);
+  const auto sector_count = std::ranges::count(
+      log_.find_latest_records(descriptor.page_index, get_version_end_lsn()), &record);
   if (sector_count == sectors_per_page && !merger_.is_abandoned(record)) {
     return try_adopt_page(batch, descriptor) || gather_whole_record(batch, record);
   }
   return sector_count == 0 || gather_partial_page(batch, record, may_add_merges);
 }
 
+bool DestageSource::gather_barrier(const RecordDescriptor& barrier) {
+  is_waiting_at_barrier_ = get_merge_count() > 0;
+  if (is_waiting_at_barrier_) {
+    return false;
+  }
+  const VersionId version_id = barrier.get_next_version();
+  if (version_id <= volume_.version_id) {
+    return true;  // A restore, or a root from before a recovery that lost records, has passed it.
+  }
+  if (catalog_.is_reserved_version(get_flushed_entry(), version_id)) {
+    volume_.version_id = version_id;
+  } else {
+    log_error("volume {}: barrier lsn={} has version_id={}, which the volume's root lacks",
+              barrier.volume_id, barrier.lsn, version_id);
+  }
+  return true;
+}
+
 // Only the sink of this epoch is known to have listed the page under this epoch's key.
 bool DestageSource::try_adopt_page(DestageBatch& batch, const RecordDescriptor& descriptor) {
   const std::optional<BlockPointer> pointer =
-      descriptor.epoch == volume_.assignment.target.epoch ? adopt_page_(descriptor) : std::nullopt;
+      descriptor.epoch == volume_.assignment.target.epoch && descriptor.lsn > volume_.branch_lsn
+          ? adopt_page_(descriptor)
+          : std::nullopt;
   if (pointer) {
     batch.add_adopted_page(services_.pool, volume_.get_key(descriptor.page_index), *pointer);
   }
@@ -240,10 +264,11 @@ bool DestageSource::gather_partial_page(DestageBatch& batch, const CachedRecord&
 bool DestageSource::finish_merge(DestageBatch& batch, PageMerger::Merge& merge) {
   // If the cursor has yet to reach all of the page's records, it may also have yet to reach a
   // discard before them, which would remove the page.
-  const bool has_gathered_record = std::ranges::any_of(
-      log_.find_latest_records(merge.page_index), [this](const CachedRecord* record) {
-        return record != nullptr && record->descriptor.lsn <= cursor_lsn_;
-      });
+  const bool has_gathered_record =
+      std::ranges::any_of(log_.find_latest_records(merge.page_index, get_version_end_lsn()),
+                          [this](const CachedRecord* record) {
+                            return record != nullptr && record->descriptor.lsn <= cursor_lsn_;
+                          });
   if (has_gathered_record) {
     if (!copy_cached_sectors(merge.page_index, merge.contents)) {
       return false;
@@ -255,7 +280,8 @@ bool DestageSource::finish_merge(DestageBatch& batch, PageMerger::Merge& merge) 
 }
 
 bool DestageSource::copy_cached_sectors(uint64_t page_index, PageContents& contents) {
-  const CachedRecord* missing_record = merger_.copy_cached_sectors(page_index, contents);
+  const CachedRecord* missing_record =
+      merger_.copy_cached_sectors(page_index, get_version_end_lsn(), contents);
   if (missing_record != nullptr) {
     missing_record_ = missing_record->descriptor;
     is_waiting_for_data_ = true;
@@ -273,7 +299,7 @@ void DestageSource::add_merged_page(DestageBatch& batch, uint64_t page_index,
         page_index * page_bytes, contents.data,
         batch.add_page(volume_.get_key(page_index), static_cast<uint8_t>(contents.lost_sectors)));
   }
-  const Lsn merged_lsn = find_last_lsn(log_.find_latest_records(page_index));
+  const Lsn merged_lsn = find_last_lsn(log_.find_latest_records(page_index, get_version_end_lsn()));
   if (merged_lsn > visited_lsn) {
     if (merged_lsns_.size() >= max_merged_page_count) {
       merged_lsns_.clear();
@@ -291,6 +317,7 @@ void DestageSource::end_slice(DestageBatch& batch, PageRange discarded_pages) {
       .end_index = batch.entries.size(),
       .discarded_pages = discarded_pages,
       .applied_lsn = get_gathered_lsn(),
+      .version_id = volume_.version_id,
       .commit_lsn = log_.get_commit_lsn()};
 }
 
@@ -306,10 +333,11 @@ void DestageSource::insert_slice(const DestageBatch& batch, size_t first_index,
   }
   if (const PageRange pages = slice.discarded_pages;
       !pages.empty() && is_valid_key(volume_.get_key(pages.first), pages.size())) {
-    map.discard(volume_.get_key(pages.first), pages.size());
+    map.discard({pages.first, volume_.placement.family_id, slice.version_id}, pages.size());
     volume_.lost_pages.remove_pages(pages);
   }
   inserted_lsn_ = slice.applied_lsn;
+  inserted_version_id_ = slice.version_id;
   volume_.visible_lsn = slice.commit_lsn;
 }
 

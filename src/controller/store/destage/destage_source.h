@@ -5,8 +5,11 @@
 // Invariants:
 // - Every record up to gathered_lsn is in a batch or the map, or later committed records replace
 // it.
-// - A page enters a batch with all its committed sectors, also those of later records. So a record
-//   that is destaged again restores no older data where the log does not cover it.
+// - A page enters a batch with all its committed sectors, also those of later records up to the
+// next
+//   barrier. So a record that is destaged again restores no older data where the log does not cover
+//   it.
+// - The cursor passes a barrier only once all earlier records are in batches (rule S11).
 // - A record that waits, for its data or for the rest of its page, holds back only this volume.
 #pragma once
 
@@ -14,9 +17,9 @@
 
 #include "controller/datapath/backing_store/backing_store.h"
 #include "controller/datapath/cache/log_cursor.h"
-#include "controller/store/destage/applied_volumes.h"
 #include "controller/store/destage/destage_batch.h"
 #include "controller/store/destage/page_merger.h"
+#include "controller/store/destage/partition_catalog.h"
 #include "controller/store/destage/volume_marker.h"
 
 namespace dyad {
@@ -32,8 +35,8 @@ class DestageSource {
     Callback<void()> on_checkpoint;  // After each release of records.
   };
 
-  DestageSource(const BlockServices& services, StoredVolume& volume, VolumeMarker& marker,
-                Callbacks callbacks);
+  DestageSource(const BlockServices& services, const PartitionCatalog& catalog,
+                StoredVolume& volume, VolumeMarker& marker, Callbacks callbacks);
 
   StoredVolume& get_volume() const { return volume_; }
   void set_goal(const DestageGoal& goal) { goal_ = goal; }
@@ -42,8 +45,8 @@ class DestageSource {
   void track_time(TimePoint now);
   TimePoint get_last_write_time() const { return last_write_time_; }
 
-  // Lets the source gather, and skip the records that `entry` shows as applied, if it is not null.
-  void start(const AppliedVolume* entry);
+  // Lets the source gather, and skip the records that `entry` shows as applied.
+  void start(const AppliedVolume& entry);
   bool is_started() const { return is_started_; }
   AppliedVolume get_flushed_entry() const;
 
@@ -72,7 +75,10 @@ class DestageSource {
                     const DestageBatch::Slice& slice);
 
   // The three steps of a checkpoint (rule S6).
-  void begin_flush() { flushed_lsn_ = inserted_lsn_; }
+  void begin_flush() {
+    flushed_lsn_ = inserted_lsn_;
+    flushed_version_id_ = inserted_version_id_;
+  }
   void note_durable_root();
   // Also repeats a write that has failed.
   void write_marker();
@@ -84,9 +90,12 @@ class DestageSource {
  private:
   Lsn get_urgent_lsn() const { return std::min(goal_.urgent_lsn, log_.get_commit_lsn()); }
   Lsn get_gathered_lsn() const;
+  // Returns the LSN above which records belong to a later version than the cursor's.
+  Lsn get_version_end_lsn() const { return log_.find_next_barrier_lsn(cursor_lsn_); }
   bool can_start_merge(bool may_add_merges) const;
   // These return false if the record or the merge must wait.
   bool gather_record(DestageBatch& batch, CachedRecord& record, bool may_add_merges);
+  bool gather_barrier(const RecordDescriptor& barrier);
   bool gather_whole_record(DestageBatch& batch, CachedRecord& record);
   bool gather_partial_page(DestageBatch& batch, const CachedRecord& record, bool may_add_merges);
   bool finish_merge(DestageBatch& batch, PageMerger::Merge& merge);
@@ -99,6 +108,7 @@ class DestageSource {
   void end_slice(DestageBatch& batch, PageRange discarded_pages);
 
   const BlockServices& services_;
+  const PartitionCatalog& catalog_;
   StoredVolume& volume_;
   VolumeLog& log_;
   VolumeMarker& marker_;
@@ -114,6 +124,9 @@ class DestageSource {
   Lsn inserted_lsn_;
   Lsn flushed_lsn_;
   Lsn durable_lsn_;
+  // Of the records after inserted_lsn_ and flushed_lsn_, or 0 before the first slice.
+  VersionId inserted_version_id_ = 0;
+  VersionId flushed_version_id_ = 0;
   // A batch takes only the records that were committed when the volume joined it, and so each page
   // once.
   uint64_t batch_number_ = 0;
@@ -125,6 +138,7 @@ class DestageSource {
   std::optional<RecordDescriptor> missing_record_;  // Its lack of data ended the last attempt.
   bool is_waiting_for_data_ = false;                // Until the next tick.
   bool is_waiting_for_merges_ = false;              // The next record needs another merge.
+  bool is_waiting_at_barrier_ = false;              // For the merges before it.
   bool is_writing_marker_ = false;
   std::optional<uint64_t> stalled_page_index_;  // Its stored sectors cannot be read.
 

@@ -16,8 +16,9 @@ bool PageMerger::is_abandoned(const CachedRecord& record) const {
          abandons_corrupt_records_;
 }
 
-const CachedRecord* PageMerger::copy_cached_sectors(uint64_t page_index, PageContents& contents) {
-  const auto latest_records = volume_.log.find_latest_records(page_index);
+const CachedRecord* PageMerger::copy_cached_sectors(uint64_t page_index, Lsn max_lsn,
+                                                    PageContents& contents) {
+  const auto latest_records = volume_.log.find_latest_records(page_index, max_lsn);
   for (uint32_t sector = 0, end = 0; sector < sectors_per_page; sector = end) {
     const CachedRecord* record = latest_records[sector];
     while (end < sectors_per_page && latest_records[end] == record) {
@@ -34,7 +35,7 @@ const CachedRecord* PageMerger::copy_cached_sectors(uint64_t page_index, PageCon
       continue;
     }
     const PageLookup lookup =
-        volume_.log.read_sectors(page_index * page_bytes + offset_bytes, output);
+        volume_.log.read_sectors(page_index * page_bytes + offset_bytes, output, max_lsn);
     if (lookup.data_state != DataState::present) {
       return record;
     }
@@ -73,7 +74,8 @@ void PageMerger::review_reads(TimePoint now) {
   for (auto next = reading_.begin();
        next != reading_.end() && now - next->start_time >= slow_merge_read_time;) {
     const auto merge = next++;
-    copy_cached_sectors(merge->page_index, merge->contents);
+    copy_cached_sectors(merge->page_index, volume_.log.find_next_barrier_lsn(merge->lsn),
+                        merge->contents);
     if (merge->contents.known_sectors == all_sectors) {
       merge->read_task.reset();
       ready_.splice(ready_.end(), reading_, merge);

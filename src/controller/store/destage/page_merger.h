@@ -3,7 +3,7 @@
 // A sector that the log does not cover has its latest contents in the map, and no batch in flight
 // changes it. So the stored page can be read at any time, beside the batches. A merge first copies
 // the cached sectors, since a checkpoint may release earlier records, and copies them again at its
-// end, since later records may have been committed.
+// end, since later records may have been committed. It takes none from beyond a barrier.
 #pragma once
 
 #include <list>
@@ -36,9 +36,9 @@ class PageMerger {
   // A corrupt record that no copy has repaired then becomes lost sectors.
   void set_abandons_corrupt_records(bool is_enabled) { abandons_corrupt_records_ = is_enabled; }
   bool is_abandoned(const CachedRecord& record) const;
-  // Copies the page's committed sectors over `contents`. Returns a record that lacks its data, if
-  // that has kept it from copying all.
-  const CachedRecord* copy_cached_sectors(uint64_t page_index, PageContents& contents);
+  // Copies the page's committed sectors up to `max_lsn` over `contents`. Returns a record that
+  // lacks its data, if that has kept it from copying all.
+  const CachedRecord* copy_cached_sectors(uint64_t page_index, Lsn max_lsn, PageContents& contents);
 
   size_t get_merge_count() const { return reading_.size() + ready_.size(); }
   bool has_merge(uint64_t page_index) const;

@@ -31,10 +31,12 @@ constexpr Duration nearly_full_checkpoint_interval = 20ms;
 }  // namespace
 
 PartitionDestager::PartitionDestager(const BlockServices& services, RootCommitter& root,
-                                     PageWriter& writer, DestageScheduler& scheduler,
-                                     DestageBatchPool& batch_pool, uint64_t cache_record_count,
-                                     uint32_t partition_count, Callbacks callbacks)
+                                     PartitionCatalog& catalog, PageWriter& writer,
+                                     DestageScheduler& scheduler, DestageBatchPool& batch_pool,
+                                     uint64_t cache_record_count, uint32_t partition_count,
+                                     Callbacks callbacks)
     : services_(services),
+      catalog_(catalog),
       writer_(writer),
       scheduler_(scheduler),
       batch_pool_(batch_pool),
@@ -43,7 +45,7 @@ PartitionDestager::PartitionDestager(const BlockServices& services, RootCommitte
       window_(batch_page_count_, services.context.get_geometry().data_width,
               cache_record_count / partition_count),
       on_tick_(std::move(callbacks.on_tick)),
-      checkpointer_(services_, root, sources_, std::move(callbacks.allows_checkpoint)),
+      checkpointer_(services_, root, catalog, sources_, std::move(callbacks.allows_checkpoint)),
       tasks_(services.context.condition) {
   scheduler_.add_destager(*this);
 }
@@ -53,9 +55,9 @@ PartitionDestager::~PartitionDestager() {
   scheduler_.remove_destager(*this);
 }
 
-void PartitionDestager::open(AppliedVolumes volumes) {
+void PartitionDestager::open() {
   is_open_ = true;
-  checkpointer_.open(std::move(volumes));
+  checkpointer_.open();
   tasks_.spawn(insert_batches());
 }
 
@@ -64,7 +66,7 @@ std::unique_ptr<DestageSource> PartitionDestager::add_source(StoredVolume& volum
                                                              PageAdopter adopt_page,
                                                              Callback<void()> on_checkpoint) {
   auto source = std::make_unique<DestageSource>(
-      services_, volume, marker,
+      services_, catalog_, volume, marker,
       DestageSource::Callbacks{.adopt_page = std::move(adopt_page),
                                .on_merge_read = [this] { scheduler_.note_progress(); },
                                .on_checkpoint = std::move(on_checkpoint)});
@@ -83,7 +85,7 @@ void PartitionDestager::remove_source(DestageSource& source) {
       slice.source = slice.source == &source ? nullptr : slice.source;
     }
   }
-  checkpointer_.check_deleted_families();
+  checkpointer_.check_deletions();
 }
 
 bool PartitionDestager::is_idle() const {

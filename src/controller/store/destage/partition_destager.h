@@ -34,16 +34,17 @@ class PartitionDestager final : public Destager {
 
   // `cache_record_count` is the capacity of the controller's cache, to which batches and
   // checkpoints are scaled.
-  PartitionDestager(const BlockServices& services, RootCommitter& root, PageWriter& writer,
-                    DestageScheduler& scheduler, DestageBatchPool& batch_pool,
+  PartitionDestager(const BlockServices& services, RootCommitter& root, PartitionCatalog& catalog,
+                    PageWriter& writer, DestageScheduler& scheduler, DestageBatchPool& batch_pool,
                     uint64_t cache_record_count, uint32_t partition_count, Callbacks callbacks);
   PartitionDestager(const PartitionDestager&) = delete;
   PartitionDestager& operator=(const PartitionDestager&) = delete;
   ~PartitionDestager() override;
 
   // Call it once the partition may write. Sources wait until then.
-  void open(AppliedVolumes volumes);
-  void follow_assignment() { checkpointer_.check_deleted_families(); }
+  void open();
+  // Call it also after a change of the catalog.
+  void follow_assignment() { checkpointer_.check_deletions(); }
   // All records are then urgent, since only destage shows which blocks they have replaced.
   void set_space_short(bool is_short) { is_space_short_ = is_short; }
   // See DestageDemand::is_journal_late.
@@ -94,6 +95,7 @@ class PartitionDestager final : public Destager {
   void request_checkpoint_if_due();
 
   const BlockServices services_;
+  const PartitionCatalog& catalog_;
   PageWriter& writer_;
   DestageScheduler& scheduler_;
   DestageBatchPool& batch_pool_;

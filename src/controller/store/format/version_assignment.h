@@ -2,6 +2,7 @@
 // numbers the versions, and keeps their tree. See docs/store.md.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -44,6 +45,12 @@ struct VersionAssignment {
   // are deleted.
   std::optional<std::vector<FamilyVersion>> retained_versions;
 
+  // Returns null if there is none.
+  const VolumeVersions* find_volume(VolumeId volume_id) const {
+    const auto volume =
+        std::ranges::lower_bound(volumes, volume_id, {}, &VolumeVersions::volume_id);
+    return volume != volumes.end() && volume->volume_id == volume_id ? &*volume : nullptr;
+  }
   bool operator==(const VersionAssignment&) const = default;
 };
 

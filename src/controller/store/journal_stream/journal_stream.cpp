@@ -40,11 +40,11 @@ void JournalStream::open() {
 }
 
 std::unique_ptr<JournalSink> JournalStream::create_sink(VolumeLog& log, FamilyCipher& cipher,
-                                                        const MapKey& first_key,
+                                                        RecordKeyFunction get_key,
                                                         Callback<void()> on_progress) {
   return std::make_unique<journal_stream::StreamSink>(parts_->segments, parts_->appender,
-                                                      parts_->reclaimer, log, cipher, first_key,
-                                                      std::move(on_progress));
+                                                      parts_->reclaimer, log, cipher,
+                                                      std::move(get_key), std::move(on_progress));
 }
 
 std::unique_ptr<JournalReader> JournalStream::create_reader(const VolumeLog& log,

@@ -17,6 +17,7 @@
 #include "controller/store/cipher/family_cipher.h"
 #include "controller/store/format/map_entry.h"
 #include "controller/store/journal_stream/journal_options.h"
+#include "controller/store/journal_stream/record_key.h"
 #include "controller/store/runtime/root_committer.h"
 #include "controller/store/runtime/segment_pool.h"
 #include "controller/store/runtime/store_context.h"
@@ -42,9 +43,8 @@ class JournalStream {
   void open();
 
   // The result must not outlive this object, `log` or `cipher`. A volume has at most one sink.
-  // `first_key` is that of its block 0.
   std::unique_ptr<JournalSink> create_sink(VolumeLog& log, FamilyCipher& cipher,
-                                           const MapKey& first_key, Callback<void()> on_progress);
+                                           RecordKeyFunction get_key, Callback<void()> on_progress);
   std::unique_ptr<JournalReader> create_reader(const VolumeLog& log, FamilyCipher& cipher,
                                                Callback<void()> on_progress);
   // The result returns where a record's whole page is, if destage should map it there. The page's

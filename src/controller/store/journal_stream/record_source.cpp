@@ -136,9 +136,7 @@ ListedGroup RecordSelection::encode_records(GroupImage& image, AlignedPayload* a
         group.is_adoptable &= record.data_state == DataState::present;
       }
       if (aligned_payload != nullptr && stored.get_payload_bytes() == page_bytes) {
-        MapKey key = source->first_key;
-        key.block_index = stored.page_index;
-        aligned_payload->list_page({key, stored.checksum});
+        aligned_payload->list_page({source->get_key(record.descriptor), stored.checksum});
       }
       append_struct(group.listing, stored);
     }

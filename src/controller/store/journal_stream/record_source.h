@@ -6,22 +6,23 @@
 #include "controller/datapath/cache/log_cursor.h"
 #include "controller/store/journal_stream/adoption_policy.h"
 #include "controller/store/journal_stream/listing.h"
+#include "controller/store/journal_stream/record_key.h"
 
 namespace dyad::journal_stream {
 
 // One volume's position in the stream.
 struct RecordSource {
-  RecordSource(VolumeLog& volume_log, FamilyCipher& family_cipher, const MapKey& volume_key,
+  RecordSource(VolumeLog& volume_log, FamilyCipher& family_cipher, RecordKeyFunction key_function,
                Callback<void()> on_change)
       : log(volume_log),
         cipher(family_cipher),
-        first_key(volume_key),
+        get_key(std::move(key_function)),
         on_progress(std::move(on_change)),
         submitted(log, log.get_commit_lsn()) {}
 
   VolumeLog& log;
   FamilyCipher& cipher;
-  const MapKey first_key;  // Of the volume's block 0.
+  const RecordKeyFunction get_key;
   Callback<void()> on_progress;
   LogCursor submitted;
   // durable_lsn <= submitted_lsn <= queued_lsn <= the log's last_lsn.

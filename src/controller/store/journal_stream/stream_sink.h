@@ -10,11 +10,11 @@ class StreamSink final : public JournalSink {
  public:
   StreamSink(const SegmentList& segments, GroupAppender& appender,
              const SegmentReclaimer& reclaimer, VolumeLog& log, FamilyCipher& cipher,
-             const MapKey& first_key, Callback<void()> on_progress)
+             RecordKeyFunction get_key, Callback<void()> on_progress)
       : segments_(segments),
         appender_(appender),
         reclaimer_(reclaimer),
-        source_(log, cipher, first_key, std::move(on_progress)) {
+        source_(log, cipher, std::move(get_key), std::move(on_progress)) {
     appender.add_source(source_);
   }
   ~StreamSink() override { appender_.remove_source(source_); }

@@ -55,6 +55,7 @@ EntrySpan take_row(EntrySpan& entries) {
 // Returns the entry of `row` that `version_id` reads, or null.
 const MapEntry* find_inherited_entry(EntrySpan row, VersionId version_id,
                                      const VersionCatalog& catalog) {
+  row = {row.begin(), std::ranges::upper_bound(row, version_id, {}, &MapEntry::version_id)};
   for (auto entry = row.rbegin(); entry != row.rend(); ++entry) {
     if (catalog.inherits_from(get_family_id(entry->position), version_id, entry->version_id)) {
       return &*entry;
@@ -115,13 +116,14 @@ std::vector<MapEntry> reduce_entries(const MapSlice& slice, const VersionCatalog
   return kept_entries;
 }
 
-std::vector<MapRange> reduce_ranges(RangeSpan ranges) {
+std::vector<MapRange> reduce_ranges(RangeSpan ranges, const VersionCatalog& catalog) {
   const RangeSpan discards = select_kind(ranges, RangeKind::discard);
   const RangeSpan lost_ranges = select_kind(ranges, RangeKind::lost);
   std::vector<MapRange> kept_ranges(lost_ranges.begin(), lost_ranges.end());
   for (const MapRange& lost : lost_ranges) {
     for (const MapRange& discard : discards) {
-      if (discard.version_id != all_versions && discard.interval.overlaps(lost.interval)) {
+      if (discard.version_id != all_versions && discard.interval.overlaps(lost.interval) &&
+          !catalog.is_dead(get_family_id(discard.interval.first), discard.version_id)) {
         kept_ranges.emplace_back(discard).interval = discard.interval.intersect(lost.interval);
       }
     }
@@ -213,7 +215,7 @@ MapSlice overlay_slices(const MapSlice& newer, const MapSlice& older,
 void reduce_tombstones(MapSlice& slice, const VersionCatalog& catalog) {
   if (!slice.ranges.empty() || std::ranges::any_of(slice.entries, &MapEntry::is_tombstone)) {
     slice.entries = reduce_entries(slice, catalog);
-    slice.ranges = reduce_ranges(slice.ranges);
+    slice.ranges = reduce_ranges(slice.ranges, catalog);
     slice.normalize_ranges();
   }
 }
@@ -226,14 +228,16 @@ std::vector<MapEntry> find_unreadable_entries(const MapSlice& slice,
     EntrySpan family_entries = slice.find_entries(MapInterval::of_family(family_id));
     remaining = remaining.subspan(family_entries.size());
     const std::span<const VersionId> readable_ids = catalog.get_readable_versions(family_id);
-    while (!readable_ids.empty() && !family_entries.empty()) {
+    const bool has_deleted_versions = catalog.has_deleted_versions(family_id);
+    while (has_deleted_versions && !family_entries.empty()) {
       const EntrySpan row = take_row(family_entries);
       for (const MapEntry& entry : row) {
         const auto reads_entry = [&](VersionId version_id) {
           return find_inherited_entry(row, version_id, catalog) == &entry;
         };
         if (std::none_of(std::ranges::lower_bound(readable_ids, entry.version_id),
-                         readable_ids.end(), reads_entry)) {
+                         readable_ids.end(), reads_entry) &&
+            catalog.is_deleted(family_id, entry.version_id)) {
           unreadable_entries.push_back(entry);
         }
       }

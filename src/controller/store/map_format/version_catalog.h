@@ -25,9 +25,17 @@ class VersionCatalog {
                                   VersionId max_version_id) const {
     return std::min(version_id, max_version_id);
   }
-  // Returns the versions that are not deleted, ascending. It may be empty if none is deleted.
+  // Returns versions that are not deleted, ascending. Every other such version descends from one of
+  // them, with no deleted version in between. It may be empty if none is deleted.
   virtual std::span<const VersionId> get_readable_versions(FamilyId /*family_id*/) const {
     return {};
+  }
+  virtual bool has_deleted_versions(FamilyId family_id) const {
+    return !get_readable_versions(family_id).empty();
+  }
+  virtual bool is_deleted(FamilyId family_id, VersionId version_id) const {
+    return has_deleted_versions(family_id) &&
+           !std::ranges::binary_search(get_readable_versions(family_id), version_id);
   }
 
   // Returns whether `version_id` is `ancestor_id` or descends from it.
@@ -36,9 +44,12 @@ class VersionCatalog {
            (ancestor_id < version_id &&
             find_ancestor(family_id, version_id, ancestor_id) == ancestor_id);
   }
-  bool is_deleted(FamilyId family_id, VersionId version_id) const {
-    const std::span<const VersionId> readable_ids = get_readable_versions(family_id);
-    return !readable_ids.empty() && !std::ranges::binary_search(readable_ids, version_id);
+  // Returns whether the version is deleted, and so are all its descendants.
+  bool is_dead(FamilyId family_id, VersionId version_id) const {
+    return is_deleted(family_id, version_id) &&
+           std::ranges::none_of(get_readable_versions(family_id), [&](VersionId reader_id) {
+             return inherits_from(family_id, reader_id, version_id);
+           });
   }
 };
 

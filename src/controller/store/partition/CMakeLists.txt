@@ -1,2 +1,2 @@
 dyad_add_module(partition_store DEPENDS dyad_collector dyad_rebuild
-                TEST_DEPENDS dyad_store_support)
+                TEST_DEPENDS dyad_store_support dyad_volume)

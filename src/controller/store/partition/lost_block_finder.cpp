@@ -34,7 +34,7 @@ Task<bool> run_with_timeout(Condition& condition, Task<> task, Duration timeout)
 
 void LostBlockFinder::open() {
   is_open_ = true;
-  FamilyLosses losses = state_.get_losses(volume_.placement.family_id);
+  VolumeLosses losses = state_.get_losses(volume_.log.get_volume_id());
   losses.may_lack_journal_tail = 0;
   state_.set_losses(losses);
   request_count_ += losses.may_have_lost_blocks;
@@ -87,7 +87,7 @@ Task<> LostBlockFinder::run_query(LostRangeQuery query) {
 
 Task<> LostBlockFinder::run_counts() {
   StoreContext& context = services_.context;
-  const FamilyId family_id = volume_.placement.family_id;
+  const VolumeId volume_id = volume_.log.get_volume_id();
   for (;;) {
     co_await context.condition.wait_until([this] {
       return is_count_pending() || counted_blocks_.count > 0 || volume_.lost_pages.get_count() > 0;
@@ -96,7 +96,7 @@ Task<> LostBlockFinder::run_counts() {
     const TimePoint start_time = context.reactor.get_time();
     counted_blocks_ = co_await count_blocks();
     counted_request_count_ = request_count;
-    FamilyLosses losses = state_.get_losses(family_id);
+    VolumeLosses losses = state_.get_losses(volume_id);
     losses.may_have_lost_blocks = counted_blocks_.count > 0 || is_count_pending() ? 1 : 0;
     state_.set_losses(losses);
     co_await context.condition.sleep_for(std::max<Duration>(

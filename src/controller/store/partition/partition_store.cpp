@@ -1,10 +1,16 @@
 #include "controller/store/partition/partition_store.h"
 
+#include <set>
+
 #include "common/base/check.h"
 #include "common/base/log.h"
+#include "controller/store/partition/volume_version_store.h"
 
 namespace dyad {
 namespace {
+
+// New chains begin above it, since snapshots and barriers may have the numbers of lost ones.
+constexpr VersionId lost_tree_version_id = 1U << 31;
 
 Task<> stop_unless_ok(StoreContext& context, Status status) {
   if (!status.ok()) {
@@ -30,7 +36,8 @@ class PartitionStore::Store final : public BackingStore {
               on_checkpoint();
             })),
         finder_(partition.services_, partition.segments_.get_table(), partition.maintenance_,
-                volume) {
+                volume),
+        versions_(partition.catalog_, volume, partition.is_open_) {
     partition.stores_.push_back(this);
     if (partition.is_open_) {
       finder_.open();
@@ -53,11 +60,16 @@ class PartitionStore::Store final : public BackingStore {
   std::unique_ptr<StoreWriter> create_writer(DriveCompletionHandler& /*handler*/) override {
     return nullptr;
   }
+  VersionStore* get_version_store() override { return &versions_; }
   WriteSpace admit_records(uint64_t record_count) override {
     return partition_.space_.admit_records(record_count);
   }
   double get_headroom() const override { return partition_.space_.get_headroom(); }
-  void set_destage_goal(const DestageGoal& goal) override { source_->set_goal(goal); }
+  void set_destage_goal(const DestageGoal& goal) override {
+    DestageGoal merged_goal = goal;
+    merged_goal.urgent_lsn = std::max(goal.urgent_lsn, versions_.get_urgent_lsn());
+    source_->set_goal(merged_goal);
+  }
   DestageHealth get_destage_health() const override {
     DestageHealth health = source_->get_health();
     health.is_stalled |= partition_.destager_.is_stalled();
@@ -71,6 +83,7 @@ class PartitionStore::Store final : public BackingStore {
   const std::unique_ptr<VolumeMarker> marker_;
   const std::unique_ptr<DestageSource> source_;
   LostBlockFinder finder_;
+  VolumeVersionStore versions_;
 };
 
 class PartitionStore::Storage final : public VolumeStorage {
@@ -82,6 +95,7 @@ class PartitionStore::Storage final : public VolumeStorage {
         volume_(log, assignment),
         marker_(std::move(marker)) {
     partition.volumes_.push_back(this);
+    follow_catalog();
   }
   Storage(const Storage&) = delete;
   Storage& operator=(const Storage&) = delete;
@@ -92,20 +106,36 @@ class PartitionStore::Storage final : public VolumeStorage {
                                    std::move(on_checkpoint));
   }
   std::unique_ptr<JournalSink> create_journal_sink(Lsn /*start_lsn*/) override {
-    return partition_.journal_.create_sink(volume_.log, volume_.cipher, volume_.get_key(0),
-                                           on_progress);
+    const auto get_key = [this](const RecordDescriptor& record) {
+      return MapKey{record.page_index, volume_.placement.family_id,
+                    volume_.find_version(record.lsn)};
+    };
+    return partition_.journal_.create_sink(volume_.log, volume_.cipher, get_key, on_progress);
   }
   std::unique_ptr<JournalReader> create_journal_reader() override {
     return partition_.journal_.create_reader(volume_.log, volume_.cipher, on_progress);
   }
   bool may_lack_journal_tail() const override {
-    return partition_.maintenance_.get_losses(volume_.placement.family_id).may_lack_journal_tail !=
+    return partition_.maintenance_.get_losses(volume_.log.get_volume_id()).may_lack_journal_tail !=
            0;
   }
   Lsn get_urgent_lsn() const override {
     return partition_.journal_.get_urgent_lsn(volume_.log.get_volume_id());
   }
   bool trim_journal() override { return false; }
+
+  // Only a clone or a restore gives the catalog a version that destage has not reached.
+  void follow_catalog() {
+    const VolumeId volume_id = volume_.log.get_volume_id();
+    const VersionId version_id = partition_.catalog_.get_applied_version(volume_id);
+    const bool awaits_branch = partition_.catalog_.awaits_branch(volume_id);
+    if (std::exchange(volume_.awaits_branch, awaits_branch) || awaits_branch ||
+        version_id > volume_.version_id) {
+      volume_.version_id = version_id;
+      volume_.branch_lsn = volume_.log.get_last_lsn();
+      volume_.lost_pages.remove_pages({0, family_block_count});
+    }
+  }
 
   const std::function<void()> on_progress;
 
@@ -129,7 +159,7 @@ PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment a
            settings.map),
       journal_(context_, segments_.get_table(), segments_.get_roots(),
                std::move(services.may_replay), settings.journal),
-      destager_(services_, segments_.get_roots(), destage_writer_, services.scheduler,
+      destager_(services_, segments_.get_roots(), catalog_, destage_writer_, services.scheduler,
                 services.batch_pool, settings.cache_record_count, settings.partition_count,
                 {.on_tick = [this] { run_tick(); },
                  .allows_checkpoint = [this] { return space_.allows_checkpoint(); }}),
@@ -145,6 +175,7 @@ PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment a
                         return space_.admit_pages(page_count) == WriteSpace::available;
                       }}) {
   context_.report_loss = std::bind_front(&PartitionStore::record_loss, this);
+  catalog_.on_change = std::bind_front(&PartitionStore::follow_catalog, this);
   tasks_.spawn(open_partition());
 }
 
@@ -160,16 +191,15 @@ Task<> PartitionStore::open_partition() {
   if (roots.was_root_lost()) {
     publish_lost_root();
   }
+  co_await stop_unless_ok(context_, catalog_.open());
   journal_.open();
   co_await roots.commit_root();
 
-  StatusOr<AppliedVolumes> volumes =
-      decode_applied_volumes(view_bytes(roots.get_section(RootSection::volumes)));
-  co_await stop_unless_ok(context_, volumes.ok() ? map_.open() : volumes.status());
-  const bool is_takeover = !volumes->empty();
+  co_await stop_unless_ok(context_, map_.open());
+  const bool is_takeover = !catalog_.get_volumes().empty();
   is_open_ = true;
   reads_.open();
-  destager_.open(*std::move(volumes));
+  destager_.open();
   space_.open(is_takeover);
   rebuilder_.open();
   scrubber_.open();
@@ -182,6 +212,13 @@ Task<> PartitionStore::open_partition() {
   on_open_();
 }
 
+void PartitionStore::follow_catalog() {
+  for (Storage* volume : volumes_) {
+    volume->follow_catalog();
+  }
+  destager_.follow_assignment();
+}
+
 void PartitionStore::leave_degraded_segments() {
   for (StreamWriter* writer : {&map_writer_, &destage_writer_, &moved_writer_}) {
     writer->end_degraded_segment();
@@ -191,23 +228,47 @@ void PartitionStore::leave_degraded_segments() {
 }
 
 // The map becomes one lost page over the families that have had a checkpoint. The caches still have
-// every record after those.
+// every record after those. The trees are lost too, so each volume continues above all of its
+// snapshots, and each clone and restore is applied again.
 void PartitionStore::publish_lost_root() {
   log_error("partition {}: its root is lost, with all blocks that no cache has",
             context_.assignment.id);
-  AppliedVolumes volumes;
+  const VersionAssignment& versions = context_.assignment.versions;
+  VolumesSection section;
+  std::set<FamilyId> family_ids;
   for (const auto& [volume_id, epoch, lsn] : context_.assignment.volume_checkpoints) {
-    volumes[volume_id] = {volume_id, epoch, lsn, /*family_id=*/volume_id, first_version_id};
+    const VolumeVersions* volume = versions.find_volume(volume_id);
+    const FamilyId family_id = volume != nullptr ? volume->family_id : volume_id;
+    section.volumes[volume_id] = {volume_id,
+                                  epoch,
+                                  lsn,
+                                  family_id,
+                                  VersionTree::last_initial_version_id,
+                                  /*restore_count=*/UINT32_MAX};
+    family_ids.insert(family_id);
+  }
+  for (const VolumeVersions& volume : versions.volumes) {
+    if (volume.origin_version_id != 0) {
+      family_ids.insert(volume.family_id);
+      section.lost_version_id = lost_tree_version_id;
+    }
+  }
+  // Since an earlier loss of the root, snapshots may have even higher numbers.
+  for (const FamilyVersion& retained :
+       versions.retained_versions.value_or(std::vector<FamilyVersion>())) {
+    if (retained.version_id > VersionTree::last_initial_version_id) {
+      section.lost_version_id =
+          std::max({section.lost_version_id, lost_tree_version_id, retained.version_id});
+    }
   }
   RootLog& roots = segments_.get_roots();
-  roots.publish_section(RootSection::volumes, encode_applied_volumes(volumes));
-  if (!volumes.empty()) {
-    const StoredRun base{
-        .root = {.pointer = {.address = {.segment_id = max_segment_id}},
-                 .interval = {MapInterval::of_family(volumes.begin()->first).first,
-                              MapInterval::of_family(volumes.rbegin()->first).last},
-                 .max_version_id = first_version_id,
-                 .leaf_count = 1}};
+  roots.publish_section(RootSection::volumes, encode_volumes_section(section));
+  if (!family_ids.empty()) {
+    const StoredRun base{.root = {.pointer = {.address = {.segment_id = max_segment_id}},
+                                  .interval = {MapInterval::of_family(*family_ids.begin()).first,
+                                               MapInterval::of_family(*family_ids.rbegin()).last},
+                                  .max_version_id = first_version_id,
+                                  .leaf_count = 1}};
     roots.publish_section(RootSection::block_map, encode_map_state({&base, 1}));
   }
   record_loss(Loss::journal);
@@ -215,18 +276,19 @@ void PartitionStore::publish_lost_root() {
 
 // The cache of a served volume has all its records, so it does not depend on the journal.
 void PartitionStore::record_loss(Loss loss) {
-  for (const FamilyId family_id : context_.assignment.family_ids) {
-    const bool is_served = std::ranges::any_of(stores_, [&](const Store* store) {
-      return store->get_volume().placement.family_id == family_id;
-    });
-    FamilyLosses losses = maintenance_.get_losses(family_id);
+  for (const VolumeVersions& volume : context_.assignment.versions.volumes) {
+    const bool is_served = find_lost_block_finder(volume.volume_id) != nullptr;
+    VolumeLosses losses = maintenance_.get_losses(volume.volume_id);
     losses.may_have_lost_blocks = 1;
     losses.may_lack_journal_tail |= loss == Loss::journal && !is_served ? 1 : 0;
     maintenance_.set_losses(losses);
   }
+  VersionId max_version_id = 0;
   for (Store* store : stores_) {
     store->get_finder().request_count();
+    max_version_id = std::max(max_version_id, store->get_volume().version_id);
   }
+  catalog_.note_loss(max_version_id);
 }
 
 Task<uint64_t> PartitionStore::count_lost_blocks() {
@@ -271,8 +333,12 @@ void PartitionStore::follow_assignment(PartitionAssignment assignment) {
   if (assignment == context_.assignment) {
     return;
   }
+  const bool has_new_versions = assignment.versions != context_.assignment.versions;
   context_.assignment = std::move(assignment);
   context_.condition.notify();
+  if (has_new_versions) {
+    catalog_.follow_assignment();
+  }
   destager_.follow_assignment();
   space_.update_plan();
 }

@@ -82,6 +82,7 @@ class PartitionStore {
 
   Status check_root(const RootSections& sections) const;
   Task<> open_partition();
+  void follow_catalog();
   void leave_degraded_segments();
   void record_loss(Loss loss);
   void publish_lost_root();
@@ -102,7 +103,7 @@ class PartitionStore {
                                DriveCause::destage};
   StreamWriter moved_writer_{context_, segments_.get_table(), StreamKind::moved,
                              DriveCause::collection};
-  const VersionCatalog catalog_;
+  PartitionCatalog catalog_{context_, segments_.get_roots()};
   BlockMap map_;
   const BlockServices services_{context_, segments_.get_table(), segments_.get_reader(), map_};
   JournalStream journal_;

@@ -166,8 +166,9 @@ Task<> HostReads::run_read(Read& read, bool has_lookups) {
   const StoredVolume& volume = read.reader->volume;
   if (!has_lookups) {
     const Lsn commit_lsn = volume.log.get_commit_lsn();
-    co_await services_.map.lookup(volume.get_key(read.get_first_page_index()), read.lookups);
-    if (volume.visible_lsn > commit_lsn) {
+    const MapKey key = volume.get_key(read.get_first_page_index());
+    co_await services_.map.lookup(key, read.lookups);
+    if (volume.visible_lsn > commit_lsn || volume.version_id != key.version_id) {
       end_read(read, ReadOutcome::raced);
       co_return;
     }

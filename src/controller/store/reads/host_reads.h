@@ -2,7 +2,7 @@
 //
 // Invariants:
 // - A read returns the map's state at its cache lookup. If its map lookup has to wait, and destage
-//   inserts a later record meanwhile, it ends as `raced`.
+//   inserts a later record or leaves the version meanwhile, it ends as `raced`.
 // - A read that calls its handler has had a round trip with the partition's epoch (safety rule 5),
 //   unless it is `raced` or `unavailable`.
 // - Every read ends, so none keeps its SegmentPin, a host or a handover waiting indefinitely.

@@ -26,7 +26,11 @@ struct StoredVolume {
         lost_pages(volume_log.get_volume_id()) {}
 
   MapKey get_key(uint64_t page_index) const {
-    return {page_index, placement.family_id, placement.version_id};
+    return {page_index, placement.family_id, version_id};
+  }
+  // Returns the version of a record that destage has yet to reach.
+  VersionId find_version(Lsn lsn) const {
+    return std::max(version_id, log.find_previous_barrier(lsn).get_next_version());
   }
 
   VolumeLog& log;
@@ -34,6 +38,12 @@ struct StoredVolume {
   const StorePlacement placement;
   FamilyCipher cipher;
   LostPages lost_pages;
+  // Where destage writes, and where hosts read what the log lacks. It is valid once the partition
+  // is open.
+  VersionId version_id = first_version_id;
+  // The root has no room yet for a clone or a restore. `version_id` is then its frozen origin.
+  bool awaits_branch = false;
+  Lsn branch_lsn = 0;  // The journal may have listed the records up to it under another version.
   // This epoch has put no effect of a later record into the map.
   Lsn visible_lsn = 0;
 };

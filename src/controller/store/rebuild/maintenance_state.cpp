@@ -7,20 +7,20 @@ struct MaintenanceHeader {
   static constexpr uint32_t current_version = 1;
 
   uint32_t version = current_version;
-  uint32_t family_count = 0;
+  uint32_t volume_count = 0;
   ScrubCursor scrub;
   uint64_t reserved = 0;
 };
 static_assert(sizeof(MaintenanceHeader) == 48 && WireStruct<MaintenanceHeader>);
-static_assert(sizeof(FamilyLosses) == 8 && WireStruct<FamilyLosses>);
+static_assert(sizeof(VolumeLosses) == 8 && WireStruct<VolumeLosses>);
 
 }  // namespace
 
 std::string encode_maintenance_section(const MaintenanceSection& section) {
-  const MaintenanceHeader header{.family_count = static_cast<uint32_t>(section.losses.size()),
+  const MaintenanceHeader header{.volume_count = static_cast<uint32_t>(section.losses.size()),
                                  .scrub = section.scrub};
   std::string output(view_text(view_struct(header)));
-  for (const auto& [family_id, losses] : section.losses) {
+  for (const auto& [volume_id, losses] : section.losses) {
     output.append(view_text(view_struct(losses)));
   }
   return output;
@@ -33,19 +33,19 @@ StatusOr<MaintenanceSection> decode_maintenance_section(Bytes input) {
   const size_t input_bytes = input.size();
   const std::optional<MaintenanceHeader> header = take_struct<MaintenanceHeader>(input);
   if (!header || header->version != MaintenanceHeader::current_version ||
-      input.size() != header->family_count * sizeof(FamilyLosses)) {
+      input.size() != header->volume_count * sizeof(VolumeLosses)) {
     return make_input_error("the root's maintenance section of {} bytes has an invalid header",
                             input_bytes);
   }
   MaintenanceSection section{.scrub = header->scrub};
-  while (const std::optional<FamilyLosses> losses = take_struct<FamilyLosses>(input)) {
+  while (const std::optional<VolumeLosses> losses = take_struct<VolumeLosses>(input)) {
     if (losses->may_have_lost_blocks > 1 || losses->may_lack_journal_tail > 1 ||
-        (!section.losses.empty() && losses->family_id <= section.losses.rbegin()->first)) {
+        (!section.losses.empty() && losses->volume_id <= section.losses.rbegin()->first)) {
       return make_input_error(
-          "the root's maintenance section has an invalid entry for family_id={}",
-          losses->family_id);
+          "the root's maintenance section has an invalid entry for volume_id={}",
+          losses->volume_id);
     }
-    section.losses[losses->family_id] = *losses;
+    section.losses[losses->volume_id] = *losses;
   }
   return section;
 }
@@ -61,14 +61,14 @@ void MaintenanceState::set_scrub_cursor(const ScrubCursor& cursor) {
   publish_section();
 }
 
-FamilyLosses MaintenanceState::get_losses(FamilyId family_id) const {
-  const auto entry = section_.losses.find(family_id);
-  return entry != section_.losses.end() ? entry->second : FamilyLosses{.family_id = family_id};
+VolumeLosses MaintenanceState::get_losses(VolumeId volume_id) const {
+  const auto entry = section_.losses.find(volume_id);
+  return entry != section_.losses.end() ? entry->second : VolumeLosses{.volume_id = volume_id};
 }
 
-void MaintenanceState::set_losses(const FamilyLosses& losses) {
-  if (losses != get_losses(losses.family_id)) {
-    section_.losses[losses.family_id] = losses;
+void MaintenanceState::set_losses(const VolumeLosses& losses) {
+  if (losses != get_losses(losses.volume_id)) {
+    section_.losses[losses.volume_id] = losses;
     publish_section();
     context_.condition.notify();
   }
@@ -76,14 +76,14 @@ void MaintenanceState::set_losses(const FamilyLosses& losses) {
 
 void MaintenanceState::publish_section() {
   std::erase_if(section_.losses, [this](const auto& entry) {
-    return entry.second == FamilyLosses{.family_id = entry.first} ||
-           !std::ranges::binary_search(context_.assignment.family_ids, entry.first);
+    return entry.second == VolumeLosses{.volume_id = entry.first} ||
+           context_.assignment.versions.find_volume(entry.first) == nullptr;
   });
-  // The root's list of volumes is full first, so the newest families have no data yet.
-  const size_t max_family_count =
+  // The root's list of volumes is full first, so the newest volumes have no data yet.
+  const size_t max_volume_count =
       (root_.get_max_section_bytes(RootSection::maintenance) - sizeof(MaintenanceHeader)) /
-      sizeof(FamilyLosses);
-  while (section_.losses.size() > max_family_count) {
+      sizeof(VolumeLosses);
+  while (section_.losses.size() > max_volume_count) {
     section_.losses.erase(std::prev(section_.losses.end()));
   }
   root_.publish_section(RootSection::maintenance, encode_maintenance_section(section_));

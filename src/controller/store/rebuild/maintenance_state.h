@@ -1,6 +1,6 @@
-// RootSection::maintenance: how far the scrub has come, and which families have lost something.
+// RootSection::maintenance: how far the scrub has come, and which volumes have lost something.
 //
-//   section: | MaintenanceHeader | FamilyLosses ... |     by ascending family_id
+//   section: | MaintenanceHeader | VolumeLosses ... |     by ascending volume_id
 #pragma once
 
 #include <map>
@@ -20,20 +20,20 @@ struct ScrubCursor {
   bool operator==(const ScrubCursor&) const = default;
 };
 
-struct FamilyLosses {
-  FamilyId family_id = 0;
+struct VolumeLosses {
+  VolumeId volume_id = 0;
   // The map decides which blocks are lost. This only makes a holder count them for the status.
   uint8_t may_have_lost_blocks = 0;
   // Until its volume is served again. See VolumeStorage::may_lack_journal_tail.
   uint8_t may_lack_journal_tail = 0;
   uint16_t reserved = 0;
 
-  bool operator==(const FamilyLosses&) const = default;
+  bool operator==(const VolumeLosses&) const = default;
 };
 
 struct MaintenanceSection {
   ScrubCursor scrub;
-  std::map<FamilyId, FamilyLosses> losses;
+  std::map<VolumeId, VolumeLosses> losses;
 
   bool operator==(const MaintenanceSection&) const = default;
 };
@@ -53,8 +53,8 @@ class MaintenanceState {
   const ScrubCursor& get_scrub_cursor() const { return section_.scrub; }
   void set_scrub_cursor(const ScrubCursor& cursor);
 
-  FamilyLosses get_losses(FamilyId family_id) const;
-  void set_losses(const FamilyLosses& losses);
+  VolumeLosses get_losses(VolumeId volume_id) const;
+  void set_losses(const VolumeLosses& losses);
 
  private:
   void publish_section();

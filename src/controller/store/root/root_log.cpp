@@ -39,13 +39,16 @@ const std::string& RootLog::get_section(RootSection section) const {
 
 size_t RootLog::get_max_section_bytes(RootSection section) const {
   const size_t sixteenth_bytes = context_.get_geometry().root_slot_bytes / 16;
+  const size_t map_bytes = std::clamp<size_t>(2 * kib, sixteenth_bytes, 3 * sixteenth_bytes);
   switch (section) {
     case RootSection::segment_table:
       return 6 * sixteenth_bytes - sector_bytes;  // The rest is the header's.
     case RootSection::maintenance:
       return sixteenth_bytes;
     case RootSection::block_map:
+      return map_bytes;
     case RootSection::volumes:
+      return 6 * sixteenth_bytes - map_bytes;
     case RootSection::journal:
       return 3 * sixteenth_bytes;
   }

@@ -16,7 +16,7 @@ namespace dyad {
 enum class RootSection : uint8_t {
   segment_table = 1,
   block_map = 2,
-  volumes = 3,  // The applied LSNs. They are published in the same callback as the map.
+  volumes = 3,  // The applied LSNs, in the same callback as the map, and the versions.
   journal = 4,
   maintenance = 5,  // See MaintenanceState.
 };

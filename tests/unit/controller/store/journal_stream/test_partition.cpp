@@ -9,6 +9,10 @@
 namespace dyad {
 namespace {
 
+MapKey get_record_key(const RecordDescriptor& record) {
+  return {record.page_index, record.volume_id, first_version_id};
+}
+
 constexpr FrameBudget frame_budget(8 * kib);
 
 FamilyKey make_key(VolumeId volume_id) {
@@ -119,7 +123,7 @@ void TestPartition::take_over() {
                             [this] { return holder_->cache.frames.ensure_available(1); });
     } else {
       volume.state = VolumeState::journaling;
-      volume.sink = get_stream().create_sink(*volume.log, cipher, {0, volume_id, first_version_id},
+      volume.sink = get_stream().create_sink(*volume.log, cipher, get_record_key,
                                              holder_->make_waker(volume_id));
     }
     holder_->polls[volume_id]->schedule();
@@ -256,9 +260,8 @@ void TestPartition::poll_replay(VolumeId volume_id) {
   volume.state = VolumeState::damaged;
   if (state == JournalReplay::State::complete) {
     volume.state = VolumeState::journaling;
-    volume.sink =
-        get_stream().create_sink(*volume.log, holder_->ciphers.at(volume_id),
-                                 {0, volume_id, first_version_id}, holder_->make_waker(volume_id));
+    volume.sink = get_stream().create_sink(*volume.log, holder_->ciphers.at(volume_id),
+                                           get_record_key, holder_->make_waker(volume_id));
   }
 }
 

@@ -203,16 +203,27 @@ TEST_F(LaggingMarker, AnAppliedLsnIsVoidIfALaterEpochBeganAtIt) {
 
 TEST(AppliedVolumes, DecodeToThemselvesUnlessTheyAreTruncated) {
   sim::Random random(1);
-  AppliedVolumes volumes;
+  VolumesSection contents;
   for (int count = 0; count < 50; ++count) {
-    const std::string section = encode_applied_volumes(volumes);
-    EXPECT_EQ(decode_applied_volumes(view_bytes(section)).value(), volumes);
-    EXPECT_FALSE(decode_applied_volumes(
+    const std::string section = encode_volumes_section(contents);
+    EXPECT_EQ(decode_volumes_section(view_bytes(section)).value(), contents);
+    EXPECT_FALSE(decode_volumes_section(
                      view_bytes(section).first(random.draw_between(1, section.size() - 1)))
                      .ok());
     const VolumeId id = random.draw_between(1, 1000);
-    volumes[id] = {id, random.draw_between(1, 9), random.draw_bits(), random.draw_between(1, id),
-                   random.draw_between(1, 9)};
+    contents.volumes[id] = {id,
+                            random.draw_between(1, 9),
+                            random.draw_bits(),
+                            random.draw_between(1, id),
+                            random.draw_between(1, 9),
+                            random.draw_between(0, 9),
+                            random.draw_between(0, 9)};
+    VersionTree tree(id);
+    for (uint32_t index = random.draw_between(1, 4); index > 0; --index) {
+      tree.branch_volume(id + index, random.draw_between(1, 9), 0);
+    }
+    contents.chains[id].assign(tree.get_chains().begin(), tree.get_chains().end());
+    contents.lost_version_id = random.draw_index(3);
   }
 }
 

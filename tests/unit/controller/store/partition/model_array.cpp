@@ -248,33 +248,50 @@ ModelArray::ModelArray(uint64_t seed, const ArraySettings& array_settings)
   scan.scan_part(0);
   scan.release_free_frames(0, cache_.frames);
   assignment.may_grow = assignment.regions.size() < pool_region_count;
+  assignment.versions.retained_versions.emplace();
   take_over();
 }
 
 ModelArray::~ModelArray() { crash(); }
 
 ModelArray::Volume& ModelArray::create_volume(uint64_t page_count) {
+  StorePlacement placement{.partition_id = assignment.id, .family_id = last_volume_id_ + 1};
+  fixture.get_random().fill_bytes(placement.key);
+  assignment.family_ids.push_back(placement.family_id);
+  return add_volume(placement, 0, std::vector<SectorStamp>(page_count * sectors_per_page));
+}
+
+ModelArray::Volume& ModelArray::add_volume(const StorePlacement& placement,
+                                           VersionId origin_version_id,
+                                           std::vector<SectorStamp> stamps) {
   const VolumeId id = ++last_volume_id_;
   Volume& volume = volumes.try_emplace(id, cache_, id).first->second;
-  volume.stamps.resize(page_count * sectors_per_page);
-  volume.assignment.target = {.volume_id = id, .size_bytes = page_count * page_bytes};
-  volume.assignment.store = {
-      .partition_id = assignment.id, .family_id = id, .version_id = first_version_id};
-  fixture.get_random().fill_bytes(volume.assignment.store->key);
-  assignment.family_ids.push_back(id);
+  volume.stamps = std::move(stamps);
+  volume.assignment.target = {.volume_id = id, .size_bytes = volume.stamps.size() * sector_bytes};
+  volume.assignment.store = placement;
+  assignment.versions.volumes.push_back({id, placement.family_id, origin_version_id});
+  send_assignment();
   if (holder_ != nullptr) {
-    get_store().follow_assignment(assignment);
     open_volume(volume);
   }
   return volume;
 }
 
-void ModelArray::delete_volume(VolumeId volume_id) {
-  std::erase(assignment.family_ids, volume_id);
+void ModelArray::send_assignment() {
   if (holder_ != nullptr) {
     get_store().follow_assignment(assignment);
   }
+}
+
+void ModelArray::delete_volume(VolumeId volume_id) {
   Volume& volume = volumes.at(volume_id);
+  const FamilyId family_id = volume.assignment.store->family_id;
+  std::vector<VolumeVersions>& assigned_volumes = assignment.versions.volumes;
+  std::erase(assigned_volumes, VolumeVersions(get_versions(volume_id)));
+  if (std::ranges::count(assigned_volumes, family_id, &VolumeVersions::family_id) == 0) {
+    std::erase(assignment.family_ids, family_id);
+  }
+  send_assignment();
   close_volume(volume);
   cache_.cleanup.start_slice(SIZE_MAX);
   volume.log.release_deleted_volume();
@@ -325,11 +342,23 @@ void ModelArray::open_volume(Volume& volume) {
   holder_->poll_call->schedule();
 }
 
-void ModelArray::close_volume(Volume& volume) {
+void ModelArray::cancel_reads(const Volume& volume) {
   reads_.remove_if([&](const HostRead& read) { return &read.volume == &volume; });
+}
+
+void ModelArray::close_volume(Volume& volume) {
+  cancel_reads(volume);
   volume.sink.reset();
   volume.store.reset();
   volume.storage.reset();
+}
+
+bool ModelArray::has_log_space(const Volume& volume, uint64_t record_count) {
+  is_cache_exhausted_ = !cache_.frames.ensure_available(record_count);
+  return !is_cache_exhausted_ &&
+         (volume.sink == nullptr ||
+          (volume.sink->is_ready() &&
+           volume.sink->has_space(volume.log.get_last_lsn() + record_count, false)));
 }
 
 WriteOutcome ModelArray::try_write(Volume& volume, SectorRange sectors, WriteKind kind) {
@@ -338,11 +367,7 @@ WriteOutcome ModelArray::try_write(Volume& volume, SectorRange sectors, WriteKin
       kind == WriteKind::discard
           ? 1
           : divide_round_up(end, sectors_per_page) - sectors.first / sectors_per_page;
-  is_cache_exhausted_ = !cache_.frames.ensure_available(record_count);
-  if (is_cache_exhausted_ ||
-      (volume.sink != nullptr &&
-       (!volume.sink->is_ready() ||
-        !volume.sink->has_space(volume.log.get_last_lsn() + record_count, false)))) {
+  if (!has_log_space(volume, record_count)) {
     return WriteOutcome::waiting;
   }
   if (kind == WriteKind::discard) {

@@ -62,7 +62,7 @@ class ModelArray {
     SectorStamp stamp = 0;
   };
   struct Volume {
-    Volume(ShardCache& cache, VolumeId id) : log(cache, id, id) {}
+    Volume(ShardCache& cache, VolumeId id) : log(cache, id, id % max_volume_count) {}
 
     VolumeLog log;
     VolumeAssignment assignment;
@@ -78,6 +78,12 @@ class ModelArray {
 
     uint64_t get_page_count() const { return stamps.size() / sectors_per_page; }
   };
+  struct Snapshot {
+    VolumeId volume_id = 0;
+    StorePlacement placement;
+    VersionId version_id = 0;
+    std::vector<SectorStamp> stamps;
+  };
   // As the volume layer's: the log first, then the store. It fails the test on wrong data.
   class HostRead;
 
@@ -86,6 +92,22 @@ class ModelArray {
 
   Volume& create_volume(uint64_t page_count);
   void delete_volume(VolumeId volume_id);
+
+  // These are defined in model_snapshots.cpp.
+  // Commits a barrier, and keeps its version. Returns nullopt if the catalog is full.
+  std::optional<Snapshot> freeze_version(Volume& volume);
+  // Also settles the last attempt.
+  void publish_snapshot(const Snapshot& snapshot);
+  Snapshot take_snapshot(Volume& volume);
+  void delete_snapshot(const Snapshot& snapshot);
+  bool wait_until_stored(const Snapshot& snapshot);
+  // The snapshot must be stored.
+  Volume& clone_snapshot(const Snapshot& snapshot);
+  // The volume's log must be empty.
+  void restore_snapshot(Volume& volume, const Snapshot& snapshot);
+  // Reads it through a temporary clone.
+  bool verify_snapshot(const Snapshot& snapshot);
+
   // Crashes the holder, if there is one, and begins the next epoch.
   void take_over();
   void crash();
@@ -137,6 +159,12 @@ class ModelArray {
  private:
   struct Holder;
 
+  Volume& add_volume(const StorePlacement& placement, VersionId origin_version_id,
+                     std::vector<SectorStamp> stamps);
+  VolumeVersions& get_versions(VolumeId volume_id);
+  void send_assignment();
+  bool has_log_space(const Volume& volume, uint64_t record_count);
+  void cancel_reads(const Volume& volume);
   void open_volume(Volume& volume);
   void close_volume(Volume& volume);
   void append_record(Volume& volume, SectorRange sectors, WriteKind kind, SectorStamp stamp);
@@ -154,6 +182,7 @@ class ModelArray {
 
  private:
   VolumeId last_volume_id_ = 0;
+  AttemptId last_attempt_id_ = 0;
   SectorStamp last_stamp_ = 0;
   bool is_cache_exhausted_ = false;
   std::vector<Extent> returned_regions_;

@@ -56,7 +56,90 @@ class RandomRun {
     EXPECT_TRUE(array_.verify_volumes());
   }
 
+  // The volumes are small enough that all versions fit the pool, whatever they share.
+  void run_steps_with_snapshots(int step_count) {
+    volume_page_count_ = std::max<uint64_t>(
+        count_usable_pages(array_.settings) * 9 / 10 / (max_clone_count + max_snapshot_count + 2),
+        8);
+    discard_percent_ = random_.choose_value({1, 8});
+    array_.create_volume(volume_page_count_);
+    array_.create_volume(volume_page_count_);
+    for (int step = 0; step < step_count && !testing::Test::HasFailure(); ++step) {
+      random_.draw_percent(8) ? change_versions() : run_step();
+    }
+    array_.take_over();
+    EXPECT_TRUE(array_.verify_volumes());
+    for (const ModelArray::Snapshot& snapshot : snapshots_) {
+      EXPECT_TRUE(array_.verify_snapshot(snapshot));
+    }
+  }
+
  private:
+  static constexpr size_t max_clone_count = 4;
+  static constexpr size_t max_snapshot_count = 8;
+
+  void change_versions() {
+    ModelArray::Volume& volume = random_.choose_element(array_.volumes).second;
+    const uint32_t draw = random_.draw_index(100);
+    if (snapshots_.empty() || (draw < 55 && snapshots_.size() < max_snapshot_count)) {
+      return attempt_snapshot(volume);
+    }
+    const auto snapshot = snapshots_.begin() + random_.draw_index(snapshots_.size());
+    if (draw < 70) {
+      change_assignment([&] { array_.delete_snapshot(*snapshot); });
+      snapshots_.erase(snapshot);
+    } else if (draw < 80) {
+      ASSERT_TRUE(array_.verify_snapshot(*snapshot));
+    } else if (draw < 90) {
+      ModelArray::Volume& restored = array_.volumes.at(snapshot->volume_id);
+      if (const auto replaced = array_.freeze_version(restored)) {
+        ASSERT_TRUE(array_.wait_until_stored(*replaced));
+        array_.publish_snapshot(*replaced);
+        change_assignment([&] { array_.restore_snapshot(restored, *snapshot); });
+        array_.delete_snapshot(std::exchange(*snapshot, *replaced));
+      }
+    } else if (array_.volumes.size() < max_clone_count) {
+      ASSERT_TRUE(array_.wait_until_stored(*snapshot));
+      change_assignment([&] { array_.clone_snapshot(*snapshot); });
+    } else {
+      change_assignment([&] { delete_volume(volume.log.get_volume_id()); });
+    }
+  }
+
+  // The publication may follow the barrier's checkpoint, and any number of merges.
+  void attempt_snapshot(ModelArray::Volume& volume) {
+    const std::optional<ModelArray::Snapshot> snapshot = array_.freeze_version(volume);
+    for (uint32_t count = random_.choose_value({0, 0, 0, 100}); count > 0; --count) {
+      write_sectors(volume);
+    }
+    if (snapshot && random_.draw_percent(85)) {
+      change_assignment([&] { array_.publish_snapshot(snapshots_.emplace_back(*snapshot)); });
+    } else if (snapshot) {
+      volume.store->get_version_store()->drop_version(snapshot->version_id);
+    }
+  }
+
+  void change_assignment(absl::FunctionRef<void()> change) {
+    const bool has_holder = random_.draw_percent(90);
+    if (!has_holder) {
+      array_.crash();
+    }
+    change();
+    if (!has_holder) {
+      array_.take_over();
+    }
+  }
+
+  void delete_volume(VolumeId volume_id) {
+    std::erase_if(snapshots_, [&](const ModelArray::Snapshot& snapshot) {
+      if (snapshot.volume_id == volume_id) {
+        array_.delete_snapshot(snapshot);
+      }
+      return snapshot.volume_id == volume_id;
+    });
+    array_.delete_volume(volume_id);
+  }
+
   void run_step() {
     ModelArray::Volume& volume = random_.choose_element(array_.volumes).second;
     const uint32_t draw = random_.draw_index(1000);
@@ -120,7 +203,7 @@ class RandomRun {
     if (!has_holder) {
       array_.crash();
     }
-    array_.delete_volume(volume.log.get_volume_id());
+    delete_volume(volume.log.get_volume_id());
     array_.create_volume(volume_page_count_);
     if (!has_holder) {
       array_.take_over();
@@ -147,6 +230,7 @@ class RandomRun {
                                                    random_.draw_between(12, 23)};
   uint64_t volume_page_count_ = 0;
   uint32_t discard_percent_ = 0;
+  std::vector<ModelArray::Snapshot> snapshots_;
 };
 
 TEST(PartitionModel, KeepsEveryCommittedSectorAndNeverRunsOutOfUsableSpace) {
@@ -154,6 +238,15 @@ TEST(PartitionModel, KeepsEveryCommittedSectorAndNeverRunsOutOfUsableSpace) {
     SCOPED_TRACE(seed);
     sim::Random random(seed);
     RandomRun(seed, draw_settings(random)).run_steps(2500);
+    ASSERT_FALSE(HasFailure());
+  }
+}
+
+TEST(PartitionModel, KeepsEverySnapshotThroughClonesRestoresAndDeletions) {
+  for (const uint64_t seed : list_seeds(12)) {
+    SCOPED_TRACE(seed);
+    sim::Random random(seed);
+    RandomRun(seed, draw_settings(random)).run_steps_with_snapshots(2500);
     ASSERT_FALSE(HasFailure());
   }
 }

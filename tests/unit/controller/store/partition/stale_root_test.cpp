@@ -84,9 +84,13 @@ TEST_F(StaleRoot, IsReplacedOnceTheDriveWithTheNewestRootAnswers) {
 }
 
 TEST(AppliedVolumes, OfAnEarlierEpochDoNotCoverACheckpoint) {
-  const std::string section = encode_applied_volumes(
-      {{1,
-        {.volume_id = 1, .epoch = 2, .lsn = 100, .family_id = 1, .version_id = first_version_id}}});
+  const std::string section =
+      encode_volumes_section({.volumes = {{1,
+                                           {.volume_id = 1,
+                                            .epoch = 2,
+                                            .lsn = 100,
+                                            .family_id = 1,
+                                            .version_id = first_version_id}}}});
   const auto is_covered = [&](VolumeCheckpoint checkpoint) {
     return check_applied_volumes(view_bytes(section), {&checkpoint, 1}).ok();
   };

@@ -18,10 +18,10 @@ struct RootHolder final : TestHolder, TableSectionSource {
     roots.start_commits(*this);
   }
   Task<> commit(std::string state) {
-    roots.publish_section(RootSection::block_map, std::move(state));
+    roots.publish_section(RootSection::journal, std::move(state));
     co_await roots.commit_root();
   }
-  const std::string& get_state() const { return roots.get_section(RootSection::block_map); }
+  const std::string& get_state() const { return roots.get_section(RootSection::journal); }
   const DriveTraffic& get_traffic() const { return drives.get_traffic(DriveCause::root); }
 
   RootLog roots{context};
@@ -339,7 +339,7 @@ TEST(RootLog, CommitsLargestRootToSingleDevice) {
   RootArray array(1, 1);
   ASSERT_TRUE(array.take_over());
   RootLog& roots = array.holder->roots;
-  const std::string state(roots.get_max_section_bytes(RootSection::block_map), 'm');
+  const std::string state(roots.get_max_section_bytes(RootSection::journal), 'm');
   size_t total_bytes = 0;
   for (const RootSection section : {RootSection::segment_table, RootSection::block_map,
                                     RootSection::volumes, RootSection::journal}) {
