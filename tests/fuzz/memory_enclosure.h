@@ -50,12 +50,16 @@ class MemoryEnclosure final : private enclosure::Drives, private enclosure::Rese
                      uint64_t /*min_change_count*/) override {}
   void prepare_drive(uint32_t /*drive_index*/, const enclosure::DriveChange& change,
                      Reactor& reactor, Callback<void(Status)> on_done) override {
-    reactor.post(
-        std::bind_front(std::move(on_done), change.use.drive_sizes.back() <= capacity_bytes_
-                                                ? Status()
-                                                : make_input_error("the drive is too small")));
+    reactor.post(std::bind_front(
+        std::move(on_done), change.removes_use || change.use.drive_sizes.back() <= capacity_bytes_
+                                ? Status()
+                                : make_input_error("the drive is too small")));
   }
-  void set_use(const DriveUse& /*use*/) override {}
+  void set_use(const std::optional<DriveUse>& /*use*/) override {}
+  Status read_copy(uint32_t /*drive_index*/, uint64_t /*offset_bytes*/,
+                   MutableBytes /*output*/) const override {
+    return absl::NotFoundError("the drive has no copy of the store");
+  }
   void write_copy(uint32_t /*drive_index*/, uint64_t /*offset_bytes*/,
                   std::shared_ptr<const enclosure::AlignedBuffer> /*pages*/, Reactor& reactor,
                   Callback<void(Status)> on_done) override {

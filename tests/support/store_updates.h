@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "enclosure/server/stored_state.h"
+#include "enclosure/server/record_base.h"
 
 namespace dyad {
 
@@ -26,6 +26,12 @@ inline enclosure::StateUpdate draw_state_update(std::mt19937_64& random,
                                .value = std::string(random() % 6000, static_cast<char>(random()))};
     update.markers[id] = random();
     update.removed_volumes.assign(random() % 2, static_cast<VolumeId>(random() % 8));
+    for (uint64_t count = random() % 4; count > 0; --count) {
+      update.record_changes[qualify_key(static_cast<RecordTable>(random() % 2 * 128),
+                                        std::to_string(random() % 4))] =
+          random() % 3 == 0 ? std::nullopt : std::optional(std::string(random() % 300, 'r'));
+    }
+    extend_overlay(update);
   }
   for (const auto& [id, reservation] : state.table.reservations) {
     if (random() % 2 == 0) {
@@ -41,7 +47,8 @@ inline bool are_states_equal(const enclosure::StoredState& first,
                              const enclosure::StoredState& second) {
   return first.enclosure_id == second.enclosure_id &&
          first.table.generation == second.table.generation &&
-         first.table.reservations == second.table.reservations && first.caches == second.caches &&
+         first.table.reservations == second.table.reservations &&
+         first.table.records == second.table.records && first.caches == second.caches &&
          first.history == second.history;
 }
 

@@ -147,7 +147,8 @@ StoreSpec build_store_spec(uint64_t drive_bytes, size_t block_device_count) {
   if (block_device_count == 0) {
     return {.drive_bytes = drive_bytes};
   }
-  StoreSpec spec{.drive_bytes = subtract_saturating(drive_bytes, store_copy_area_bytes)};
+  StoreSpec spec{.drive_bytes =
+                     subtract_saturating(drive_bytes, get_store_copy_area_bytes(drive_bytes))};
   for (uint32_t index = 0; index < drive_count; ++index) {
     spec.device_indexes.push_back(index % block_device_count);
   }

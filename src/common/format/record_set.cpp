@@ -28,9 +28,12 @@ std::optional<KeyedRecord> take_keyed_record(Bytes& input) {
 }
 
 Status check_record_size(std::string_view qualified_key, size_t value_bytes) {
-  if (qualified_key.empty() || qualified_key.size() > 1 + max_record_key_bytes) {
+  const size_t max_bytes =
+      max_record_key_bytes +
+      (qualified_key.starts_with(static_cast<char>(enclosure_record_table)) ? 2 : 1);
+  if (qualified_key.empty() || qualified_key.size() > max_bytes) {
     return make_input_error("a record's table and key have {} bytes, expected 1 to {}",
-                            qualified_key.size(), 1 + max_record_key_bytes);
+                            qualified_key.size(), max_bytes);
   }
   if (value_bytes > max_record_value_bytes) {
     return make_input_error("a record's value_bytes={} exceeds max_record_value_bytes={}",
@@ -69,6 +72,16 @@ KeyedRecord RecordSet::Chunk::get_record(size_t index) const {
   return *take_keyed_record(input);
 }
 
+KeyedRecord RecordSet::get_record(const Position& position) const {
+  return chunks_[position.chunk_index]->get_record(position.record_index);
+}
+
+RecordSet::Position RecordSet::get_successor(const Position& position) const {
+  return position.record_index + 1 < chunks_[position.chunk_index]->offsets.size()
+             ? Position{position.chunk_index, position.record_index + 1}
+             : Position{position.chunk_index + 1, 0};
+}
+
 RecordSet::Position RecordSet::find_lower_bound(std::string_view qualified_key) const {
   const auto chunk = std::ranges::lower_bound(chunks_, qualified_key, {}, [](const auto& entry) {
     return entry->get_record(entry->offsets.size() - 1).key;
@@ -89,7 +102,7 @@ std::pair<RecordSet::Position, RecordSet::Position> RecordSet::find_range(
     RecordTable table, const RecordRange& range) const {
   const Position begin = find_lower_bound(qualify_key(table, range.begin_key));
   const Position end = find_lower_bound(
-      qualify_key(table, range.end_key.empty() ? std::string(max_record_key_bytes + 1, '\xff')
+      qualify_key(table, range.end_key.empty() ? std::string(max_record_key_bytes + 2, '\xff')
                                                : range.end_key));
   return {begin, std::max(begin, end)};
 }
@@ -100,7 +113,7 @@ std::optional<std::string_view> RecordSet::find_qualified_key(
   if (position.chunk_index == chunks_.size()) {
     return std::nullopt;
   }
-  const KeyedRecord record = chunks_[position.chunk_index]->get_record(position.record_index);
+  const KeyedRecord record = get_record(position);
   return record.key == qualified_key ? std::optional(record.value) : std::nullopt;
 }
 
@@ -120,11 +133,8 @@ std::vector<KeyedRecord> RecordSet::list_records(RecordTable table,
       }
       records.push_back(chunks_[end.chunk_index]->get_record(--end.record_index));
     } else {
-      const Chunk& chunk = *chunks_[begin.chunk_index];
-      records.push_back(chunk.get_record(begin.record_index));
-      if (++begin.record_index == chunk.offsets.size()) {
-        begin = {.chunk_index = begin.chunk_index + 1};
-      }
+      records.push_back(get_record(begin));
+      begin = get_successor(begin);
     }
     records.back().key.remove_prefix(1);
   }
@@ -138,6 +148,39 @@ size_t RecordSet::count_records(RecordTable table, const RecordRange& range) con
     count += chunks_[index]->offsets.size();
   }
   return std::min<size_t>(count - begin.record_index, range.max_count);
+}
+
+void RecordSet::visit_differences(const RecordSet& previous, RecordTable table,
+                                  DifferenceVisitor visitor) const {
+  auto [old_position, old_end] = previous.find_range(table, {});
+  auto [position, end] = find_range(table, {});
+  while (old_position < old_end || position < end) {
+    const bool has_both = old_position < old_end && position < end;
+    if (has_both && old_position.record_index == position.record_index &&
+        previous.chunks_[old_position.chunk_index] == chunks_[position.chunk_index]) {
+      old_position = {.chunk_index = old_position.chunk_index + 1};
+      position = {.chunk_index = position.chunk_index + 1};
+      continue;
+    }
+    const KeyedRecord old_record =
+        old_position < old_end ? previous.get_record(old_position) : KeyedRecord();
+    const KeyedRecord record = position < end ? get_record(position) : KeyedRecord();
+    const std::string_view key =
+        has_both ? std::min(old_record.key, record.key) : std::max(old_record.key, record.key);
+    const auto old_value = old_record.key == key ? std::optional(old_record.value) : std::nullopt;
+    const auto value = record.key == key ? std::optional(record.value) : std::nullopt;
+    if (old_value != value) {
+      visitor(key.substr(1), old_value, value);
+    }
+    old_position = old_value ? previous.get_successor(old_position) : old_position;
+    position = value ? get_successor(position) : position;
+  }
+}
+
+bool RecordSet::has_same_table(const RecordSet& other, RecordTable table) const {
+  bool is_same = true;
+  visit_differences(other, table, [&](auto&&...) { is_same = false; });
+  return is_same;
 }
 
 void RecordSet::visit_records(absl::FunctionRef<void(const KeyedRecord&)> visitor) const {

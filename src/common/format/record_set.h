@@ -20,8 +20,10 @@ enum class RecordTable : uint8_t;
 
 // Each controller has the tables below this one in memory. It reads the others on demand.
 constexpr RecordTable first_on_demand_table{128};
+// No transaction may change it. Its keys are qualified keys, and so one byte longer.
+constexpr RecordTable enclosure_record_table{255};
 
-constexpr size_t max_record_key_bytes = 255;
+constexpr size_t max_record_key_bytes = 254;
 constexpr size_t max_record_value_bytes = 256 * kib;
 // Of all tables of each kind, as RecordSet::count_bytes counts them.
 constexpr uint64_t max_mirrored_record_bytes = 24 * mib;
@@ -69,6 +71,15 @@ class RecordSet {
   // Takes time in proportion to the number of chunks in the range.
   size_t count_records(RecordTable table, const RecordRange& range = {}) const;
 
+  // Calls `visitor` in key order for each key of `table` whose value differs from `previous`, with
+  // nullopt for a record that either set lacks. It skips the chunks that the sets share.
+  using DifferenceVisitor =
+      absl::FunctionRef<void(std::string_view key, std::optional<std::string_view> previous_value,
+                             std::optional<std::string_view> value)>;
+  void visit_differences(const RecordSet& previous, RecordTable table,
+                         DifferenceVisitor visitor) const;
+  bool has_same_table(const RecordSet& other, RecordTable table) const;
+
   // The rest is for the stores, and uses qualified keys.
   std::optional<std::string_view> find_qualified_key(std::string_view qualified_key) const;
   void visit_records(absl::FunctionRef<void(const KeyedRecord&)> visitor) const;
@@ -105,6 +116,8 @@ class RecordSet {
     auto operator<=>(const Position&) const = default;
   };
 
+  KeyedRecord get_record(const Position& position) const;
+  Position get_successor(const Position& position) const;
   Position find_lower_bound(std::string_view qualified_key) const;
   std::pair<Position, Position> find_range(RecordTable table, const RecordRange& range) const;
   // Rewrites the chunk that `change` belongs to, and returns the first change beyond that chunk.

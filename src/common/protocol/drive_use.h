@@ -2,6 +2,7 @@
 // volume's value, so it changes atomically with the configuration.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -10,9 +11,17 @@
 
 namespace dyad {
 
-// The enclosure's copy of its store takes this much beside a drive file's sectors, or from the end
-// of a drive on a block device.
-constexpr uint64_t store_copy_area_bytes = 17 * mib;
+// The enclosure's copy of its store has a log, and then a base of the keyed records.
+constexpr uint64_t store_log_area_bytes = 17 * mib;
+constexpr uint64_t max_record_base_bytes = max_mirrored_record_bytes + max_on_demand_record_bytes;
+constexpr uint64_t get_record_area_bytes(uint64_t formatted_drive_bytes) {
+  return std::min(round_down(formatted_drive_bytes / 32, mib), max_record_base_bytes);
+}
+// The copy takes this much beside a drive file's sectors, or from the end of a drive on a block
+// device.
+constexpr uint64_t get_store_copy_area_bytes(uint64_t formatted_drive_bytes) {
+  return store_log_area_bytes + get_record_area_bytes(formatted_drive_bytes);
+}
 
 struct DriveUse {
   // The data survives the loss of this many devices, and so must the enclosure's store.
@@ -28,6 +37,10 @@ struct DriveUse {
 
   // Returns the number of devices with any of `drives` in use.
   uint32_t count_devices(DriveMask drives) const;
+  // Returns whether the drive would add no device to `drives`.
+  bool shares_device(uint32_t drive_index, DriveMask drives) const {
+    return count_devices(DriveMask(drives).set(drive_index)) == count_devices(drives);
+  }
 
   bool operator==(const DriveUse&) const = default;
 };

@@ -41,6 +41,9 @@ DriveBays::DriveBays(MediaSpec spec, std::span<const std::unique_ptr<DriveFile>>
 Status DriveBays::prepare_drive(uint32_t drive_index, const DriveChange& change) {
   Bay& bay = bays_[drive_index % bays_.size()];
   const std::lock_guard lock(bay.mutex);
+  if (change.removes_use) {
+    return files_[drive_index]->remove_use();
+  }
   RETURN_IF_ERROR(check_injected_fault(drive_index));
   if (change.replacement_counters) {
     return replace_drive(bay, drive_index, change);
@@ -58,13 +61,13 @@ Status DriveBays::prepare_drive(uint32_t drive_index, const DriveChange& change)
   return bay.medium->is_device ? record_device_identity(*bay.medium, identity_) : Status();
 }
 
-void DriveBays::set_use(const DriveUse& use) {
+void DriveBays::set_use(const std::optional<DriveUse>& use) {
   const std::lock_guard lock(use_mutex_);
-  for (uint32_t index = 0; index < drive_count; ++index) {
-    if (!use_ || use_->drive_sizes != use.drive_sizes) {
-      files_[index]->set_layout(geometry_.compute_layout(index, use.drive_sizes));
+  for (uint32_t index = 0; use && index < drive_count; ++index) {
+    if (!use_ || use_->drive_sizes != use->drive_sizes) {
+      files_[index]->set_layout(geometry_.compute_layout(index, use->drive_sizes));
     }
-    if (uint32_t incarnation = use.incarnations[index];
+    if (uint32_t incarnation = use->incarnations[index];
         incarnation != 0 && prepared_incarnations_[index].compare_exchange_strong(incarnation, 0)) {
       files_[index]->set_present();
     }
@@ -86,18 +89,18 @@ void DriveBays::run_polls(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex);
   std::condition_variable_any stop_signal;
   while (!stop_token.stop_requested()) {
-    const bool may_be_absent = get_use()->is_all_data_redundant;
+    const std::optional<DriveUse> use = get_use();
     for (Bay& bay : bays_) {
       const uint64_t medium_bytes = bay.medium->get_size();
       bool has_absent_drive = false;
       for (const uint32_t index : bay.drive_indexes) {
         DriveFile& file = *files_[index];
         has_absent_drive |= file.is_absent();
+        const DriveLayout* layout = file.is_absent() ? nullptr : file.get_layout();
         file.set_max_size(
-            file.is_absent() ? 0
-                             : geometry_.compute_max_drive_bytes(*file.get_layout(), medium_bytes));
+            layout != nullptr ? geometry_.compute_max_drive_bytes(*layout, medium_bytes) : 0);
       }
-      if ((has_absent_drive || (may_be_absent && bay.medium->has_left_bay())) &&
+      if (use && (has_absent_drive || (use->is_all_data_redundant && bay.medium->has_left_bay())) &&
           !bay.has_pending_poll.exchange(true)) {
         workers_.submit_work([this, &bay] { poll_bay(bay); });
       }
@@ -108,13 +111,17 @@ void DriveBays::run_polls(const std::stop_token& stop_token) {
 
 void DriveBays::poll_bay(Bay& bay) {
   const std::lock_guard lock(bay.mutex);
-  const DriveUse use = *get_use();
-  const Status medium_status = reopen_medium(bay, use);
+  const std::optional<DriveUse> use = get_use();
+  if (!use) {
+    bay.has_pending_poll = false;
+    return;
+  }
+  const Status medium_status = reopen_medium(bay, *use);
   for (const uint32_t index : bay.drive_indexes) {
     if (!medium_status.ok()) {
       files_[index]->set_absent(medium_status);
     } else if (files_[index]->is_absent() && prepared_incarnations_[index] == 0) {
-      if (const Status status = readmit_drive(bay, index, use); !status.ok()) {
+      if (const Status status = readmit_drive(bay, index, *use); !status.ok()) {
         files_[index]->set_absent(status);
       }
     }
@@ -166,7 +173,8 @@ Status DriveBays::check_medium_size(const Medium& medium, const DriveUse& use,
   const bool lacks_copy_area =
       !medium.is_device && (is_blank || size == geometry_.get_formatted_bytes());
   const uint64_t required_bytes =
-      layout.medium_bytes - (lacks_copy_area ? store_copy_area_bytes : 0);
+      layout.medium_bytes -
+      (lacks_copy_area ? get_store_copy_area_bytes(identity_.drive_bytes) : 0);
   return size >= required_bytes
              ? Status()
              : make_error(StatusCode::kFailedPrecondition,

@@ -25,7 +25,7 @@ class DriveBays {
 
   // As in Drives. The first blocks, and any thread may call it.
   Status prepare_drive(uint32_t drive_index, const DriveChange& change);
-  void set_use(const DriveUse& use);
+  void set_use(const std::optional<DriveUse>& use);
 
  private:
   struct Bay {

@@ -109,11 +109,29 @@ void DriveFile::set_layout(DriveLayout layout) {
   layout_ = &layouts_.emplace_back(std::move(layout));
 }
 
+Status DriveFile::remove_use() {
+  const std::lock_guard copy_lock(copy_mutex_);
+  {
+    const std::lock_guard lock(layout_mutex_);
+    const bool is_extended = layout_.exchange(nullptr) != nullptr ||
+                             std::exchange(initial_state_.has_extended_file, false);
+    if (!medium_->is_device && is_extended && !is_absent_ &&
+        ::ftruncate(medium_->file.get(), static_cast<off_t>(identity_.drive_bytes + page_bytes)) !=
+            0) {
+      return make_errno_error("cannot truncate " + name_);
+    }
+  }
+  RETURN_IF_ERROR(check_file());
+  RETURN_IF_ERROR(reset_incarnation());
+  return sync();
+}
+
 // After a failure, the file has the wrong size.
 void DriveFile::extend_formatted_file(const DriveLayout& layout) const {
   if (!medium_->is_device && medium_->get_size() == layout.copy_offset &&
       ::ftruncate(medium_->file.get(),
-                  static_cast<off_t>(layout.copy_offset + max_copy_log_bytes)) != 0) {
+                  static_cast<off_t>(layout.copy_offset + get_copy_bytes(identity_.drive_bytes))) !=
+          0) {
     log_error("{}", get_message(make_errno_error("cannot extend " + name_)));
   }
 }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <shared_mutex>
 
 #include "enclosure/server/drive_layout.h"
 #include "enclosure/server/medium.h"
@@ -95,10 +96,13 @@ class DriveFile {
   // It is null without a DriveUse. The first one extends a file by the area for the store's copy.
   const DriveLayout* get_layout() const { return layout_; }
   void set_layout(DriveLayout layout);
+  // See DriveChange::removes_use.
+  Status remove_use();
   // See max_size_bytes in wire::DriveInventory.
   uint64_t get_max_size() const { return max_size_bytes_; }
   void set_max_size(uint64_t size_bytes) { max_size_bytes_ = size_bytes; }
   // As in Drives.
+  Status read_copy(uint64_t offset_bytes, MutableBytes output);
   Status write_copy(uint64_t offset_bytes, Bytes pages);
   Status erase_copy(uint64_t length_bytes);
 
@@ -166,7 +170,8 @@ class DriveFile {
 
   StatusOr<LabelCounters> read_label();
   StatusOr<LabelCounters> read_label_sector();  // It does not check the sync_count.
-  Status store_label(const LabelCounters& counters);
+  Status store_label(const LabelCounters& counters, uint32_t incarnation);
+  Status reset_incarnation();
   std::string read_deletions();
   // These two require `label_page_mutex_`. They fail with kDataLoss if the count has gone back.
   StatusOr<SyncSector> read_sync_sector();
@@ -177,6 +182,7 @@ class DriveFile {
   }
   void set_overwritten(bool is_overwritten);  // It requires `label_page_mutex_`.
   Status make_replacement_error() const;
+  Status check_copy_changeable() const;
   Status check_size() const;
   Status compare_size() const;
   Status check_recorded_faults(bool changes_drive) const;
@@ -196,6 +202,9 @@ class DriveFile {
   static constexpr uint32_t unknown_incarnation = UINT32_MAX;
   std::atomic<uint32_t> incarnation_ =
       unknown_incarnation;  // The first label that is read sets it.
+  uint64_t initial_copy_offset_ = 0;
+  std::shared_mutex copy_mutex_;  // Changes of the copy share it, and remove_use excludes them.
+  std::mutex label_write_mutex_;  // It is held from reading a label to replacing it.
   mutable std::mutex layout_mutex_;
   std::deque<DriveLayout> layouts_;  // Other threads may still use an earlier one.
   std::atomic<const DriveLayout*> layout_ = nullptr;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <functional>
 
 #include "enclosure/server/drive_file.h"
 #include "enclosure/server/store_copy_format.h"
@@ -54,19 +55,34 @@ Status DriveFile::load_copy(const MediaGeometry& geometry) {
   if (!copy_offset || (!medium_->is_device && medium_->get_size() == *copy_offset)) {
     return {};
   }
+  initial_copy_offset_ = *copy_offset;
+  initial_state_.has_extended_file =
+      !medium_->is_device &&
+      medium_->get_size() == *copy_offset + get_copy_bytes(identity_.drive_bytes);
   ASSIGN_OR_RETURN(initial_state_.copy_log,
-                   read_copy_log(max_copy_log_bytes, [&](uint64_t offset, MutableBytes output) {
-                     return read_sectors(*copy_offset + offset, output);
-                   }));
+                   read_copy_log(max_copy_log_bytes, std::bind_front(&DriveFile::read_copy, this)));
   return {};
 }
 
+Status DriveFile::read_copy(uint64_t offset_bytes, MutableBytes output) {
+  return initial_copy_offset_ != 0
+             ? read_sectors(initial_copy_offset_ + offset_bytes, output)
+             : make_error(StatusCode::kNotFound, "{} has no copy of the store", name_);
+}
+
+Status DriveFile::check_copy_changeable() const {
+  return get_layout() != nullptr
+             ? check_usable(/*changes_drive=*/true)
+             : make_error(StatusCode::kNotFound, "{} has no copy of the store", name_);
+}
+
 Status DriveFile::write_copy(uint64_t offset_bytes, Bytes pages) {
-  if (offset_bytes + pages.size() > max_copy_log_bytes) {
+  if (offset_bytes + pages.size() > get_copy_bytes(identity_.drive_bytes)) {
     return report_error(make_input_error("{} has no room for {} bytes of the store", name_,
                                          offset_bytes + pages.size()));
   }
-  RETURN_IF_ERROR(check_usable(/*changes_drive=*/true));
+  const std::shared_lock lock(copy_mutex_);
+  RETURN_IF_ERROR(check_copy_changeable());
   if (const Status status =
           write_sectors(get_layout()->copy_offset + offset_bytes, pages, /*is_fua=*/true);
       !status.ok()) {
@@ -77,7 +93,8 @@ Status DriveFile::write_copy(uint64_t offset_bytes, Bytes pages) {
 }
 
 Status DriveFile::erase_copy(uint64_t length_bytes) {
-  RETURN_IF_ERROR(check_usable(/*changes_drive=*/true));
+  const std::shared_lock lock(copy_mutex_);
+  RETURN_IF_ERROR(check_copy_changeable());
   const uint64_t copy_offset = get_layout()->copy_offset;
   AlignedPage first_page;
   RETURN_IF_ERROR(read_sectors(copy_offset, first_page.bytes));

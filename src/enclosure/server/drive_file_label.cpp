@@ -74,7 +74,7 @@ Status DriveFile::format(std::shared_ptr<Medium> medium, uint64_t start_offset,
                                           Bytes(ones.bytes).first(sector_bytes), /*is_fua=*/false));
     }
   }
-  RETURN_IF_ERROR(drive.store_label({}));
+  RETURN_IF_ERROR(drive.store_label({}, 0));
   return drive.sync();
 }
 
@@ -94,8 +94,7 @@ Status DriveFile::relabel(std::shared_ptr<Medium> medium, uint64_t start_offset,
                           const MediaIdentity& identity, uint32_t drive_index, uint32_t incarnation,
                           const LabelCounters& counters) {
   DriveFile drive(std::move(medium), start_offset, identity, drive_index);
-  drive.incarnation_ = incarnation;
-  return drive.store_label(counters);
+  return drive.store_label(counters, incarnation);
 }
 
 std::optional<MediaIdentity> DriveFile::find_identity(const std::string& path,
@@ -199,6 +198,7 @@ StatusOr<DriveFile::SyncSector> DriveFile::read_sync_sector() {
 
 // It checks the present label first: new counters in an old copy would make that copy pass.
 Status DriveFile::write_label(const LabelCounters& counters) {
+  const std::lock_guard write_lock(label_write_mutex_);
   RETURN_IF_ERROR(check_present());
   if (has_injected_failure_) {
     return report_error(check_recorded_faults(/*changes_drive=*/true));
@@ -212,10 +212,22 @@ Status DriveFile::write_label(const LabelCounters& counters) {
     return report_error(present.ok() ? check_usable(/*changes_drive=*/true) : present.status());
   }
   min_change_count_ = std::min(min_change_count_.load(), counters.change_count);
-  if (Status status = store_label(counters); !status.ok()) {
+  if (Status status = store_label(counters, incarnation_); !status.ok()) {
     return report_error(status);
   }
   return {};
+}
+
+Status DriveFile::reset_incarnation() {
+  const std::lock_guard write_lock(label_write_mutex_);
+  if (incarnation_ == 0) {
+    return {};
+  }
+  RETURN_IF_ERROR(check_usable(/*changes_drive=*/true));
+  ASSIGN_OR_RETURN(const LabelCounters counters, read_label());
+  return counters.change_count >= min_change_count_
+             ? store_label(counters, 0)
+             : make_error(StatusCode::kDataLoss, "{} was overwritten with an old copy", name_);
 }
 
 StatusOr<LabelCounters> DriveFile::read_label() {
@@ -263,8 +275,8 @@ StatusOr<LabelCounters> DriveFile::read_label_sector() {
   return label->counters;
 }
 
-Status DriveFile::store_label(const LabelCounters& counters) {
-  const StoredLabel label = make_label(identity_, drive_index_, counters, incarnation_);
+Status DriveFile::store_label(const LabelCounters& counters, uint32_t incarnation) {
+  const StoredLabel label = make_label(identity_, drive_index_, counters, incarnation);
   AlignedPage page{};
   std::memcpy(page.bytes.data(), &label, sizeof(label));
   const std::lock_guard lock(label_page_mutex_);
@@ -283,6 +295,7 @@ Status DriveFile::store_label(const LabelCounters& counters) {
     return status;
   }
   min_change_count_ = counters.change_count;
+  incarnation_ = incarnation;
   return {};
 }
 

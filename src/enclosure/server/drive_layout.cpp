@@ -49,22 +49,24 @@ std::optional<uint64_t> MediaGeometry::find_copy_offset(uint32_t drive_index) co
   if (device_count == 0) {
     return get_formatted_bytes();
   }
-  return drive_bytes > store_copy_area_bytes
+  return drive_bytes > get_store_copy_area_bytes(drive_bytes)
              ? std::optional(get_start_offset(drive_index) + get_initial_capacity())
              : std::nullopt;
 }
 
 uint64_t MediaGeometry::get_initial_capacity() const {
-  return device_count == 0 ? drive_bytes : subtract_saturating(drive_bytes, store_copy_area_bytes);
+  return device_count == 0
+             ? drive_bytes
+             : subtract_saturating(drive_bytes, get_store_copy_area_bytes(drive_bytes));
 }
 
 DriveLayout MediaGeometry::compute_layout(uint32_t drive_index,
                                           std::span<const uint64_t> drive_sizes) const {
   uint64_t capacity = get_initial_capacity();
-  DriveLayout layout{
-      .pieces = {{{0, capacity}, get_start_offset(drive_index)}},
-      .copy_offset = find_copy_offset(drive_index).value_or(0),
-      .medium_bytes = get_formatted_bytes() + (device_count == 0 ? max_copy_log_bytes : 0)};
+  DriveLayout layout{.pieces = {{{0, capacity}, get_start_offset(drive_index)}},
+                     .copy_offset = find_copy_offset(drive_index).value_or(0),
+                     .medium_bytes = get_formatted_bytes() +
+                                     (device_count == 0 ? get_copy_bytes(drive_bytes) : 0)};
   const uint64_t preceding_count = device_count == 0 ? 0 : drive_index / device_count;
   for (const uint64_t size : drive_sizes) {
     if (size > capacity) {

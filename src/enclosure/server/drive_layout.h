@@ -14,6 +14,12 @@ namespace dyad::enclosure {
 // The size of a device's areas for the signature and for each label.
 constexpr uint64_t device_area_bytes = mib;
 
+// Returns the length of a drive's copy of the store. In a file, the label's page completes the
+// area.
+constexpr uint64_t get_copy_bytes(uint64_t formatted_drive_bytes) {
+  return get_store_copy_area_bytes(formatted_drive_bytes) - page_bytes;
+}
+
 struct MediaSpec {
   std::string directory;     // It holds the store, and the drive files.
   uint64_t drive_bytes = 0;  // Of each drive file.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/base/log.h"
+
 namespace dyad::enclosure {
 namespace {
 
@@ -39,34 +41,50 @@ Status check_first_use(const ReservationTable& table, const DriveUse& next) {
   return {};
 }
 
+// Without a DriveUse, every drive is needed, and has its formatted size.
+Status check_use_removal(const DriveUse& present, const ReservationTransaction& transaction) {
+  if (permits_records(transaction.updates).value_or(true)) {
+    return make_input_error("at format level 4, the system volume must keep its drive_use");
+  }
+  if (present.unused_drives.any()) {
+    return make_input_error("drive {} is out of use: replace it before the rollback",
+                            std::countr_zero(present.unused_drives.to_ulong()));
+  }
+  return present.drive_sizes.size() == 1
+             ? Status()
+             : make_input_error("the pool has grown, so the drives cannot return to level 3");
+}
+
 }  // namespace
 
 StatusOr<DriveMask> DrivePreparer::request_drives(const ReservationTransaction& transaction,
                                                   const std::shared_ptr<Progress>& progress) {
   const StoredState& state = committer_.get_durable_state();
   const std::optional<DriveUse>& present = state.drive_use;
-  const std::optional<DriveUse> next = find_drive_use(transaction.updates);
-  if (!next) {
-    const bool changes_system_volume =
-        transaction.updates.contains(system_volume_id) ||
-        std::ranges::count(transaction.removals, system_volume_id) > 0;
-    if (present && changes_system_volume) {
-      return make_input_error("the system volume must keep its drive_use");
-    }
-    return DriveMask();
+  std::optional<DriveUse> next = find_drive_use(transaction.updates);
+  if (present && std::ranges::count(transaction.removals, system_volume_id) > 0) {
+    return make_input_error("the system volume must keep its drive_use");
+  }
+  const bool removes_use = present && !next && transaction.updates.contains(system_volume_id);
+  if (removes_use) {
+    RETURN_IF_ERROR(check_use_removal(*present, transaction));
+    next = present;
+  }
+  if (!next || reverting_drives_.any()) {
+    return next ? reverting_drives_ : DriveMask();
   }
   RETURN_IF_ERROR(present ? check_use_change(*present, *next)
                           : check_first_use(state.table, *next));
   if (!progress->error.ok()) {
     return make_input_error("{}", get_message(progress->error));
   }
-  const bool changes_size = !present || present->drive_sizes != next->drive_sizes;
+  const bool checks_all = !present || removes_use || present->drive_sizes != next->drive_sizes;
   DriveMask pending_drives;
   for (uint32_t index = 0; index < drive_count; ++index) {
     const bool is_replaced = present && present->unused_drives[index] &&
                              !next->unused_drives[index] && next->incarnations[index] > 0;
     pending_drives[index] = !progress->prepared_drives[index] &&
-                            (is_replaced || (changes_size && !next->unused_drives[index]));
+                            (is_replaced || (checks_all && !next->unused_drives[index]));
     if (pending_drives[index] && !progress->started_drives[index] && !busy_drives_[index]) {
       start_preparation(
           index,
@@ -78,6 +96,31 @@ StatusOr<DriveMask> DrivePreparer::request_drives(const ReservationTransaction& 
     }
   }
   return pending_drives;
+}
+
+void DrivePreparer::remove_use(DriveMask drives, Callback<void()> on_done) {
+  if (drives.none()) {
+    on_done();
+    return;
+  }
+  reverting_drives_ = drives;
+  on_use_removed_ = std::move(on_done);
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    if (!drives[index]) {
+      continue;
+    }
+    drives_.prepare_drive(
+        index, {.removes_use = true}, reactor_, [this, index](const Status& status) {
+          if (!status.ok()) {
+            log_error("drive {} keeps the layout of format level 4 until the next start: {}", index,
+                      get_message(status));
+          }
+          if (reverting_drives_.reset(index).none()) {
+            std::exchange(on_use_removed_, nullptr)();
+            on_progress_();
+          }
+        });
+  }
 }
 
 void DrivePreparer::start_preparation(uint32_t drive_index, const DriveChange& change,

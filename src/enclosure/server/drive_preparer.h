@@ -6,7 +6,8 @@ namespace dyad::enclosure {
 
 // Makes the drives fit a transaction's DriveUse before it commits, on the control reactor. It
 // formats those that the transaction replaces, and checks all that are in use if it raises their
-// size. A prepared drive is used only once such a transaction has committed.
+// size or removes the DriveUse. A prepared drive is used only once such a transaction has
+// committed.
 class DrivePreparer {
  public:
   // One transaction's. It is shared, since a hung drive can outlast the transaction.
@@ -29,6 +30,12 @@ class DrivePreparer {
   StatusOr<DriveMask> request_drives(const ReservationTransaction& transaction,
                                      const std::shared_ptr<Progress>& progress);
 
+  // Call it once the durable state has no DriveUse (DriveChange::removes_use). `on_done` runs when
+  // `drives` have answered, possibly inside this call.
+  void remove_use(DriveMask drives, Callback<void()> on_done);
+  // Until they have answered, a late write of a copy may still reach their unreserved space.
+  DriveMask get_reverting_drives() const { return reverting_drives_; }
+
  private:
   void start_preparation(uint32_t drive_index, const DriveChange& change,
                          const std::shared_ptr<Progress>& progress);
@@ -38,6 +45,8 @@ class DrivePreparer {
   const StateCommitter& committer_;
   Callback<void()> on_progress_;
   DriveMask busy_drives_;
+  DriveMask reverting_drives_;
+  Callback<void()> on_use_removed_;
 };
 
 }  // namespace dyad::enclosure

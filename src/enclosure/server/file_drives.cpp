@@ -167,7 +167,12 @@ class FileDrives final : public Drives {
     });
   }
 
-  void set_use(const DriveUse& use) override { bays_.set_use(use); }
+  void set_use(const std::optional<DriveUse>& use) override { bays_.set_use(use); }
+
+  Status read_copy(uint32_t drive_index, uint64_t offset_bytes,
+                   MutableBytes output) const override {
+    return drives_[drive_index].file->read_copy(offset_bytes, output);
+  }
 
   void write_copy(uint32_t drive_index, uint64_t offset_bytes,
                   std::shared_ptr<const AlignedBuffer> pages, Reactor& reactor,

@@ -38,15 +38,29 @@ ReservationService::ReservationService(Reactor& reactor, Drives& drives, DriveSc
   if (state.table.generation == 0 && !state.history) {
     return;
   }
-  ExtentSet unreserved_extents;
-  unreserved_extents.add_extent(
-      {0, state.history ? state.history->counters.used_bytes : state.table.drive_bytes});
-  unreserved_extents.remove_all(get_reserved_extents(state.table));
   if (state.history) {
-    reclaimer_.add_dirty_extents(unreserved_extents);
+    reclaimer_.add_dirty_extents(get_unreserved_extents());
   } else {
-    reclaimer_.add_unverified_extents(unreserved_extents);
+    reclaimer_.add_unverified_extents(get_unreserved_extents());
   }
+}
+
+ExtentSet ReservationService::get_unreserved_extents() const {
+  const StoredState& state = committer_.get_durable_state();
+  ExtentSet extents;
+  extents.add_extent(
+      {0, state.history ? state.history->counters.used_bytes : state.table.drive_bytes});
+  extents.remove_all(get_reserved_extents(state.table));
+  return extents;
+}
+
+void ReservationService::revert_drives(Callback<void()> on_done) {
+  const auto needs_reversion = [this](uint32_t index) {
+    const InitialDriveState& initial = drives_.get_initial_state(index);
+    return !committer_.get_durable_state().drive_use &&
+           (initial.has_extended_file || initial.incarnation != 0);
+  };
+  preparer_.remove_use(select_drives(needs_reversion), std::move(on_done));
 }
 
 void ReservationService::submit_request(const Connection& connection,
@@ -86,11 +100,12 @@ bool ReservationService::try_request(Request& request) {
     request.on_done(plan.status());
     return true;
   }
-  const auto pending_drives = preparer_.request_drives(*request.transaction, request.preparation);
+  auto pending_drives = preparer_.request_drives(*request.transaction, request.preparation);
   if (!pending_drives.ok()) {
     request.on_done(pending_drives.status());
     return true;
   }
+  *pending_drives |= plan->granted_extents.empty() ? DriveMask() : preparer_.get_reverting_drives();
   const DriveUse tolerance = get_grant_tolerance(committer_.get_durable_state(), *plan);
   const bool are_extents_clean = reclaimer_.request_clean_extents(plan->granted_extents, tolerance);
   const bool are_deletions_recorded =
@@ -125,7 +140,8 @@ bool ReservationService::try_request(Request& request) {
 
 void ReservationService::execute_transaction(Request& request, TransactionPlan plan) {
   reclaimer_.remove_extents(plan.granted_extents);
-  active_ = ActiveTransaction{std::move(plan), std::move(request.on_done)};
+  active_ = ActiveTransaction{std::move(plan), committer_.get_durable_state().drive_use.has_value(),
+                              std::move(request.on_done)};
   if (const auto reserve_bytes = find_reserve_bytes(request.transaction->updates)) {
     drives_.set_reserve_bytes(*reserve_bytes);
   }
@@ -137,6 +153,14 @@ void ReservationService::execute_transaction(Request& request, TransactionPlan p
 void ReservationService::finish_transaction() {
   ActiveTransaction finished = *std::exchange(active_, std::nullopt);
   reclaimer_.add_dirty_extents(finished.plan.released_extents);
+  if (finished.had_drive_use && !committer_.get_durable_state().drive_use) {
+    preparer_.remove_use(DriveMask().set(), [this] {
+      // What has been zeroed so far may have been written since.
+      const ExtentSet extents = get_unreserved_extents();
+      reclaimer_.remove_extents(extents);
+      reclaimer_.add_dirty_extents(extents);
+    });
+  }
   finished.on_done({});
   run_call_->schedule();
 }

@@ -29,6 +29,10 @@ class ReservationService {
   ReservationService(Reactor& reactor, Drives& drives, DriveScheduler& scheduler,
                      StateCommitter& committer, DriveService& drive_service);
 
+  // Completes the removal of a DriveUse that the last run has left incomplete. `on_done` may run
+  // inside this call.
+  void revert_drives(Callback<void()> on_done);
+
   // Without a transaction, it is a read. If `on_done` gets OK, the durable table is the reply.
   void submit_request(const Connection& connection,
                       std::optional<ReservationTransaction> transaction,
@@ -52,10 +56,12 @@ class ReservationService {
   bool try_request(Request& request);
   void execute_transaction(Request& request, TransactionPlan plan);
   void finish_transaction();
+  ExtentSet get_unreserved_extents() const;
   void check_invariants() const;
 
   struct ActiveTransaction {
     TransactionPlan plan;
+    bool had_drive_use = false;
     Callback<void(const Status&)> on_done;
   };
 

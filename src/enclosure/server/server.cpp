@@ -44,18 +44,21 @@ class ReactorServer final : public Server {
     ASSIGN_OR_RETURN(acceptor_,
                      ChannelAcceptor::listen(*options.control_reactor, options.listen_endpoint,
                                              channel_options, on_channel));
-    committer_.start_run([this] {
-      has_started_ = true;
-      for (DetachedChannel& channel : std::exchange(early_channels_, {})) {
-        dispatch_channel(std::move(channel));
-      }
-    });
+    reservation_service_.revert_drives(
+        [this] { committer_.start_run([this] { admit_clients(); }); });
     return {};
   }
 
   Endpoint get_endpoint() const override { return acceptor_->get_endpoint(); }
 
  private:
+  void admit_clients() {
+    has_started_ = true;
+    for (DetachedChannel& channel : std::exchange(early_channels_, {})) {
+      dispatch_channel(std::move(channel));
+    }
+  }
+
   // Two controllers in one slot would keep replacing each other's connections. The one that holds a
   // reservation is always admitted, since the other may have been first after a restart.
   bool is_slot_occupied(const LinkIdentity& client) const {

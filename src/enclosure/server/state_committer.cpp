@@ -23,6 +23,7 @@ StateCommitter::StateCommitter(Reactor& reactor, ReservationStore& store, Drives
       labels_(reactor, drives, scheduler, state_,
               select_drives([&](uint32_t index) { return !recovered.drive_errors[index].ok(); })),
       copies_(reactor, drives),
+      base_writer_(reactor, drives, state_, [this] { commit_pending_changes(); }),
       is_store_stale_(recovered.is_store_stale),
       start_call_(reactor.create_deferred_call([this] { start_commit(); })),
       retry_timer_(reactor.create_timer([this] { submit_update(); })),
@@ -144,14 +145,22 @@ void StateCommitter::start_commit() {
     is_history_required_ = requires_history(next_transaction_->updates);
     add_transaction(*std::exchange(next_transaction_, std::nullopt), *update_);
   }
+  add_record_upkeep(*update_);
   if (is_history_required_) {
     add_history(*update_);
   }
+  const bool is_copied = keeps_drive_use(*update_);
+  if (state_.drive_use && !is_copied) {
+    // The copies and a replaced device's old contents may be anywhere in the unreserved space.
+    update_->history->counters.used_bytes = state_.table.drive_bytes;
+    copies_.retire_holders();
+    has_copies_ = false;
+  }
   cache_registry_.record_sequence(commit_counter_id, get_position(state_).commit_count + 1);
   cache_registry_.take_changes(*update_);
-  pending_part_count_ = state_.drive_use ? 2 : 1;
+  pending_part_count_ = is_copied ? 2 : 1;
   submit_update();
-  if (state_.drive_use) {
+  if (is_copied) {
     copies_.commit_update(state_, *update_, [this](bool is_copied) { finish_copies(is_copied); });
   }
 }
@@ -185,12 +194,27 @@ void StateCommitter::add_transaction(ReservationTransaction transaction,
   update.reservations = std::move(transaction.updates);
   update.removed_volumes = std::move(transaction.removals);
   update.record_changes = std::move(transaction.record_changes);
-  // The enclosure of release 1.3.0 refuses a store that has records.
-  if (!state_.table.records.is_empty() && !permits_records(update.reservations).value_or(true)) {
-    state_.table.records.visit_records([&](const KeyedRecord& record) {
-      update.record_changes[std::string(record.key)] = std::nullopt;
-    });
+}
+
+void StateCommitter::add_record_upkeep(StateUpdate& update) {
+  const RecordSet& records = state_.table.records;
+  if (records.is_empty() && update.record_changes.empty()) {
+    return;
   }
+  if (permits_records_after(state_.table, update.reservations)) {
+    extend_overlay(update);
+    base_writer_.add_switch(update);
+    return;
+  }
+  // The enclosure of release 1.3.0 refuses a store that has records.
+  records.visit_records([&](const KeyedRecord& record) {
+    update.record_changes[std::string(record.key)] = std::nullopt;
+  });
+}
+
+bool StateCommitter::keeps_drive_use(const StateUpdate& update) const {
+  return state_.drive_use &&
+         (!update.reservations.contains(system_volume_id) || find_drive_use(update.reservations));
 }
 
 void StateCommitter::add_history(StateUpdate& update) const {
@@ -232,7 +256,7 @@ void StateCommitter::submit_update() {
 
 void StateCommitter::finish_copies(bool is_copied) {
   if (std::exchange(has_copies_, is_copied) && !is_copied) {
-    log_warning("the file system is full, so the drives have no copy of the store");
+    log_warning("the drives have no room for a copy of the store");
   }
   finish_part();
 }
@@ -274,13 +298,14 @@ void StateCommitter::finish_commit() {
   if (update_->generation) {
     change_log_.add_transaction(*update_);
   }
-  apply_update(*std::exchange(update_, nullptr), state_);
+  apply_update(*update_, state_);
+  if (state_.drive_use != previous_use) {
+    drives_.set_use(state_.drive_use);
+    is_commit_requested_ |= !previous_use;  // It creates the copies.
+  }
+  base_writer_.note_commit(*std::exchange(update_, nullptr));
   if (previous_use) {
     labels_.set_commit_count(get_position(state_).commit_count);
-  }
-  if (state_.drive_use != previous_use) {
-    drives_.set_use(*state_.drive_use);
-    is_commit_requested_ |= !previous_use;  // It creates the copies.
   }
   for (Callback<void()>& callback : std::exchange(callbacks_, {})) {
     callback();

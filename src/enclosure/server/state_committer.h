@@ -3,6 +3,7 @@
 #include "enclosure/server/cache_registry.h"
 #include "enclosure/server/change_log.h"
 #include "enclosure/server/drive_labels.h"
+#include "enclosure/server/record_base_writer.h"
 #include "enclosure/server/store_copies.h"
 #include "enclosure/server/store_recovery.h"
 
@@ -25,7 +26,8 @@ using MarkerBatch = std::vector<MarkerUpdate>;
 //   advanced after its request.
 // - With a DriveUse, the copies on the drives replace that label. They are written together with
 //   the store, so either can be one commit ahead after a crash. If they find no room, the labels
-//   record the commit, so that no start takes an earlier copy for current.
+//   record the commit, so that no start takes an earlier copy for current. So they do for the
+//   commit that removes the DriveUse.
 // - The file version rises with the array's format level, and never falls. Labels have version 2
 //   only once the store has, so a crash at any step leaves files that verify.
 class StateCommitter {
@@ -67,7 +69,9 @@ class StateCommitter {
   void start_commit();
   DriveStatus add_marker(const CommandHeader& command, StateUpdate& update) const;
   void add_transaction(ReservationTransaction transaction, StateUpdate& update) const;
+  void add_record_upkeep(StateUpdate& update);
   void add_history(StateUpdate& update) const;
+  bool keeps_drive_use(const StateUpdate& update) const;
   void submit_update();
   void finish_copies(bool is_copied);
   void finish_part();
@@ -88,6 +92,7 @@ class StateCommitter {
   DriveLabels labels_;
   bool is_refreshing_ = false;
   StoreCopies copies_;
+  RecordBaseWriter base_writer_;
   bool is_store_stale_;  // It needs a snapshot.
 
   bool is_commit_requested_ = false;

@@ -14,8 +14,8 @@
 
 namespace dyad::enclosure {
 
-// The room for a drive's copy of the store. The label's page has the rest of the area.
-constexpr uint64_t max_copy_log_bytes = store_copy_area_bytes - page_bytes;
+// The room for the log of a drive's copy of the store. The base of the records follows it.
+constexpr uint64_t max_copy_log_bytes = store_log_area_bytes - page_bytes;
 static_assert(max_copy_log_bytes >= max_table_bytes + 512 * kib);
 
 // Ties the drives to their reservation store.
@@ -28,13 +28,17 @@ struct MediaIdentity {
 struct InitialDriveState {
   Status status;  // With an error, the drive is absent, and its other initial values are empty.
   uint32_t incarnation = 0;
-  std::string copy_log;  // The result of read_copy_log.
+  std::string copy_log;            // The result of read_copy_log.
+  bool has_extended_file = false;  // Its file has the area for that copy.
 };
 
 // What a transaction needs of one drive.
 struct DriveChange {
   DriveUse use;
   std::optional<LabelCounters> replacement_counters;  // For the label, if it replaces the drive.
+  // The store no longer has a DriveUse, and `use` is empty. The drive gets the size and the label
+  // that release 1.3.0 expects, and no write of a copy takes effect afterwards.
+  bool removes_use = false;
 };
 
 // One access to a drive. As a Job, it is its own completion.
@@ -96,7 +100,7 @@ class Drives {
     reactor.post([on_done = std::move(on_done)]() mutable { on_done({}); });
   }
 
-  // The next seven are for arrays with a DriveUse. Only the control reactor calls them.
+  // The next eight are for arrays with a DriveUse. Only the control reactor calls them.
   virtual MediaIdentity get_identity() const = 0;
   virtual const InitialDriveState& get_initial_state(uint32_t drive_index) const = 0;
   // Makes the drive absent, at the start: it fails every access. It returns by itself once its bay
@@ -108,9 +112,12 @@ class Drives {
   virtual void prepare_drive(uint32_t drive_index, const DriveChange& change, Reactor& reactor,
                              Callback<void(Status)> on_done) = 0;
   // Applies the store's durable DriveUse.
-  virtual void set_use(const DriveUse& use) = 0;
-  // These two change the drive's copy of the store, with one call in flight for each drive. A write
-  // is durable when it completes. An erasure zeroes a prefix, whose first page comes last.
+  virtual void set_use(const std::optional<DriveUse>& use) = 0;
+  // Reads whole pages of the drive's copy of the store. It blocks, so only the start calls it.
+  virtual Status read_copy(uint32_t drive_index, uint64_t offset_bytes,
+                           MutableBytes output) const = 0;
+  // These two change that copy. No two calls in flight overlap. A write is durable when it
+  // completes. An erasure zeroes a prefix, whose first page comes last.
   virtual void write_copy(uint32_t drive_index, uint64_t offset_bytes,
                           std::shared_ptr<const AlignedBuffer> pages, Reactor& reactor,
                           Callback<void(Status)> on_done) = 0;

@@ -15,6 +15,8 @@ constexpr size_t max_queued_record_count = 8;
 // A drive cannot become a holder during its erasure.
 constexpr uint32_t max_erasure_count = 8;
 constexpr Duration erasure_retry_delay = 10s;
+// Only an overlay of many MiB makes a snapshot too large, and encoding that delays the heartbeats.
+constexpr Duration oversized_snapshot_delay = 5s;
 
 uint64_t count_record_bytes(const AlignedBuffer& record) { return record.size() * page_bytes; }
 
@@ -65,13 +67,23 @@ void StoreCopies::commit_update(const StoredState& state, const StateUpdate& upd
     start_write(drive_index);
   }
   add_holders();
-  overdue_timer_->start(overdue_duration);
+  overdue_timer_->start(is_snapshot_too_large() ? Duration() : overdue_duration);
+}
+
+void StoreCopies::retire_holders() {
+  for (Drive& drive : drive_states_) {
+    retire_holder(drive);
+  }
+}
+
+bool StoreCopies::is_snapshot_too_large() const {
+  return reactor_.get_time() < next_snapshot_time_;
 }
 
 void StoreCopies::add_holders() {
   for (DriveMask holders = select_holders(); holders.count() < holder_count_;) {
     const std::optional<uint32_t> drive_index = choose_drive(holders);
-    if (!drive_index) {
+    if (!drive_index || is_snapshot_too_large()) {
       break;
     }
     if (!snapshot_) {
@@ -79,6 +91,10 @@ void StoreCopies::add_holders() {
           encode_copy_record(make_snapshot(*state_, *update_), state_->enclosure_id));
     }
     const uint64_t snapshot_bytes = count_record_bytes(*snapshot_);
+    if (snapshot_bytes > max_copy_log_bytes) {
+      next_snapshot_time_ = reactor_.get_time() + oversized_snapshot_delay;
+      break;
+    }
     Drive& drive = drive_states_[*drive_index];
     drive.is_holder = true;
     drive.log_bytes = 0;
@@ -97,16 +113,13 @@ std::optional<uint32_t> StoreCopies::choose_drive(DriveMask holders) const {
   const DriveUse& use = *state_->drive_use;
   const DriveMask busy_drives =
       select_drives([this](uint32_t index) { return drive_states_[index].is_busy; });
-  const auto shares_device = [&](uint32_t index, DriveMask drives) {
-    return use.count_devices(DriveMask(drives).set(index)) == use.count_devices(drives);
-  };
   const auto get_rank = [&](uint32_t index) {
     const Drive& drive = drive_states_[index];
     // Before the run's first commit, any log may have the last complete one.
     const bool has_needed_log =
         drive.dirty_bytes > 0 && drive.last_commit_count >= complete_commit_count_;
-    return std::tuple(shares_device(index, holders), drive.has_failed, has_needed_log,
-                      shares_device(index, busy_drives), drive.dirty_bytes > 0,
+    return std::tuple(use.shares_device(index, holders), drive.has_failed, has_needed_log,
+                      use.shares_device(index, busy_drives), drive.dirty_bytes > 0,
                       (index + drive_count - next_drive_index_) % drive_count);
   };
   const DriveMask candidates = ~(holders | busy_drives | failed_drives_ | use.unused_drives);
@@ -186,6 +199,10 @@ void StoreCopies::complete_commit(bool is_copied) {
 
 // No holder is retired, since all drives may be this slow.
 void StoreCopies::handle_overdue_commit() {
+  if (is_snapshot_too_large()) {
+    complete_commit(/*is_copied=*/false);
+    return;
+  }
   holder_count_ = std::min(holder_count_ + 1, drive_count);
   failed_drives_.reset();
   add_holders();

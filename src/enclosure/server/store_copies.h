@@ -25,10 +25,12 @@ class StoreCopies {
 
   // Stores `update`, which follows `state` and the previous call. Both stay valid until `on_done`
   // has run, which may never happen inside this call. `state` has a DriveUse. `on_done` gets
-  // false if the file system has no room for the copies, which must not stop a takeover or
-  // deletion.
+  // false if the file system or a log has no room for the copies, which must not stop a takeover
+  // or deletion.
   void commit_update(const StoredState& state, const StateUpdate& update,
                      Callback<void(bool)> on_done);
+  // Call it before a commit that skips the copies.
+  void retire_holders();
 
  private:
   using Record = std::shared_ptr<const AlignedBuffer>;
@@ -45,6 +47,7 @@ class StoreCopies {
     TimePoint next_erasure_time;
   };
 
+  bool is_snapshot_too_large() const;
   void add_holders();
   std::optional<uint32_t> choose_drive(DriveMask holders) const;
   static void retire_holder(Drive& drive);
@@ -62,6 +65,7 @@ class StoreCopies {
   uint32_t next_drive_index_ = 0;
   uint32_t erasure_count_ = 0;  // In flight.
   uint64_t complete_commit_count_ = 0;
+  TimePoint next_snapshot_time_ = TimePoint::min();  // After one that fitted no log.
 
   // These describe the commit in flight.
   const StoredState* state_ = nullptr;

@@ -4,6 +4,7 @@
 
 #include "common/base/checksum.h"
 #include "common/protocol/enclosure_codec.h"
+#include "enclosure/server/record_base.h"
 
 namespace dyad::enclosure {
 namespace {
@@ -42,8 +43,8 @@ std::string encode_copy_payload(const StateUpdate& update) {
                                             update.removed_volumes.end());
   message.mutable_removed_cache_ids()->Add(update.removed_caches.begin(),
                                            update.removed_caches.end());
-  encode_record_changes(update.record_changes, *message.mutable_record_changes());
-  message.set_records(update.records.encode_records(false));
+  encode_record_changes(update.is_snapshot ? list_overlay(update.records) : update.record_changes,
+                        *message.mutable_record_changes());
   encode_copy_history(*update.history, update.is_snapshot, message);
   return message.SerializeAsString();
 }
@@ -75,8 +76,7 @@ std::optional<StateUpdate> decode_copy_payload(const CopyRecordHeader& header, B
   auto reservations = decode_reservations(*message.mutable_reservations());
   std::optional<StoreHistory> history = decode_copy_history(header, message, previous);
   auto record_changes = decode_record_changes(*message.mutable_record_changes());
-  auto records = RecordSet::decode_records(message.records());
-  if (!reservations.ok() || !history || !record_changes.ok() || !records.ok()) {
+  if (!reservations.ok() || !history || !record_changes.ok()) {
     return std::nullopt;
   }
   StateUpdate update{
@@ -85,8 +85,6 @@ std::optional<StateUpdate> decode_copy_payload(const CopyRecordHeader& header, B
       .removed_volumes = {message.removed_volume_ids().begin(), message.removed_volume_ids().end()},
       .removed_caches = {message.removed_cache_ids().begin(), message.removed_cache_ids().end()},
       .history = std::move(history),
-      .is_snapshot = header.flags == CopyRecordHeader::snapshot_flag,
-      .records = *std::move(records),
       .record_changes = *std::move(record_changes)};
   for (const auto& marker : message.markers()) {
     update.markers[marker.volume_id()] = marker.value();

@@ -42,7 +42,7 @@ using CopyAreaReader = absl::FunctionRef<Status(uint64_t offset_bytes, MutableBy
 StatusOr<std::string> read_copy_log(uint64_t area_bytes, CopyAreaReader read_area);
 
 // Returns the state after the last valid record, or nullopt if there is none. Its table has no
-// drive_bytes, unless a DriveUse gives it.
+// drive_bytes, unless a DriveUse gives it, and its records lack their base (record_base.h).
 std::optional<StoredState> decode_copy_log(Bytes log);
 
 }  // namespace dyad::enclosure

@@ -3,6 +3,7 @@
 #include "common/base/log.h"
 #include "enclosure/server/deleted_volumes.h"
 #include "enclosure/server/drive_labels.h"
+#include "enclosure/server/record_base.h"
 #include "enclosure/server/store_copies.h"
 #include "enclosure/server/store_copy_format.h"
 
@@ -12,9 +13,11 @@ namespace {
 Status verify_drive(const StoredState& state, const Drives& drives, uint32_t drive_index) {
   const InitialDriveState& initial = drives.get_initial_state(drive_index);
   RETURN_IF_ERROR(initial.status);
-  RETURN_IF_ERROR(
-      check_incarnation(drives.get_name(drive_index), initial.incarnation,
-                        state.drive_use ? state.drive_use->incarnations[drive_index] : 0));
+  // A label keeps its incarnation if the enclosure stops right after a rollback's commit.
+  if (state.drive_use) {
+    RETURN_IF_ERROR(check_incarnation(drives.get_name(drive_index), initial.incarnation,
+                                      state.drive_use->incarnations[drive_index]));
+  }
   return verify_change_count(state, drives, drive_index);
 }
 
@@ -85,6 +88,8 @@ StatusOr<RecoveredState> recover_state(StatusOr<StoredState> stored, const Drive
   RETURN_IF_ERROR(check_unusable_drives(recovered));
   RETURN_IF_ERROR(verify_deletions(recovered.state.table, drives));
   if (recovered.is_store_stale) {
+    RecordSet& records = recovered.state.table.records;
+    ASSIGN_OR_RETURN(records, restore_records(records, drives));
     log_warning("rebuilding the store from the drives, which have commit_count={}: {}",
                 get_position(recovered.state).commit_count, store_fault);
   }

@@ -63,6 +63,14 @@ StateUpdate make_snapshot(StoredState state, const StateUpdate& update) {
   return snapshot;
 }
 
+bool permits_records_after(const ReservationTable& table,
+                           const std::map<VolumeId, Reservation>& updates) {
+  if (const std::optional<bool> is_permitted = permits_records(updates)) {
+    return *is_permitted;
+  }
+  return !table.records.is_empty() || permits_records(table.reservations).value_or(false);
+}
+
 StorePosition get_position(const StoredState& state) {
   if (!state.history || state.history->runs.empty()) {
     const auto counter = state.caches.find(commit_counter_id);

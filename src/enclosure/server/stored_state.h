@@ -79,6 +79,10 @@ void derive_drive_use(StoredState& state);
 // Returns the snapshot of `state` after `update`.
 StateUpdate make_snapshot(StoredState state, const StateUpdate& update);
 
+// Returns whether `table` may have keyed records once it has `updates`.
+bool permits_records_after(const ReservationTable& table,
+                           const std::map<VolumeId, Reservation>& updates);
+
 StorePosition get_position(const StoredState& state);
 StoreSummary summarize_state(const StoredState& state);
 

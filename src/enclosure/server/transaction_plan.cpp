@@ -4,7 +4,7 @@
 #include <set>
 
 #include "common/protocol/enclosure_protocol.h"
-#include "common/protocol/store_summary.h"
+#include "enclosure/server/stored_state.h"
 
 namespace dyad::enclosure {
 namespace {
@@ -38,18 +38,17 @@ Status check_records(const ReservationTable& table, const ReservationTransaction
   if (changes.empty()) {
     return {};
   }
-  std::optional<bool> is_permitted = permits_records(transaction.updates);
-  if (!is_permitted) {
-    is_permitted = !table.records.is_empty() || permits_records(table.reservations).value_or(false);
+  if (changes.rbegin()->first.starts_with(static_cast<char>(enclosure_record_table))) {
+    return make_input_error("table={} is reserved", static_cast<int>(enclosure_record_table));
   }
-  if (!*is_permitted &&
+  if (!permits_records_after(table, transaction.updates) &&
       std::ranges::any_of(changes, [](const auto& change) { return change.second.has_value(); })) {
     return make_input_error("keyed records need format level 4");
   }
   for (const bool is_mirrored : {true, false}) {
     const uint64_t record_bytes = table.records.count_bytes(is_mirrored, changes);
     const uint64_t max_bytes = is_mirrored ? max_mirrored_record_bytes : max_on_demand_record_bytes;
-    if (record_bytes > max_bytes) {
+    if (record_bytes > std::max(max_bytes, table.records.count_bytes(is_mirrored))) {
       return make_input_error("the {} tables would have record_bytes={}, expected at most {}",
                               is_mirrored ? "mirrored" : "on-demand", record_bytes, max_bytes);
     }

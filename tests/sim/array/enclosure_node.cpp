@@ -125,6 +125,9 @@ class EnclosureNode::Storage final : public enclosure::Drives,
                      Callback<void(Status)> on_done) override {
     run_drive_work(drive_index, reactor, std::move(on_done), [this, drive_index, change] {
       DriveBay& bay = node_.media_.bays.at(drive_index);
+      if (change.removes_use && check_present(drive_index).ok()) {
+        bay = {};
+      }
       if (!change.replacement_counters || bay.is_empty) {
         return check_present(drive_index);
       }
@@ -134,7 +137,16 @@ class EnclosureNode::Storage final : public enclosure::Drives,
     });
   }
 
-  void set_use(const DriveUse& use) override { use_ = use; }
+  void set_use(const std::optional<DriveUse>& use) override { use_ = use; }
+
+  Status read_copy(uint32_t drive_index, uint64_t offset_bytes,
+                   MutableBytes output) const override {
+    CHECK_EQ(offset_bytes, enclosure::max_copy_log_bytes);
+    std::string area = node_.media_.bays.at(drive_index).record_base_area;
+    area.resize(output.size());
+    std::ranges::copy(view_bytes(area), output.begin());
+    return {};
+  }
 
   void write_copy(uint32_t drive_index, uint64_t offset_bytes,
                   std::shared_ptr<const enclosure::AlignedBuffer> pages, Reactor& reactor,
@@ -146,9 +158,12 @@ class EnclosureNode::Storage final : public enclosure::Drives,
       if (!status.ok()) {
         data = data.substr(0, round_down(random_.draw_index(data.size() + 1), sector_bytes));
       }
-      std::string& area = node_.media_.bays.at(drive_index).copy_area;
-      area.resize(std::max(area.size(), offset_bytes + pages->size() * page_bytes));
-      area.replace(offset_bytes, data.size(), data);
+      DriveBay& bay = node_.media_.bays.at(drive_index);
+      const bool is_log = offset_bytes < enclosure::max_copy_log_bytes;
+      std::string& area = is_log ? bay.copy_area : bay.record_base_area;
+      const uint64_t area_offset = offset_bytes - (is_log ? 0 : enclosure::max_copy_log_bytes);
+      area.resize(std::max(area.size(), area_offset + pages->size() * page_bytes));
+      area.replace(area_offset, data.size(), data);
       return status;
     });
   }

@@ -61,7 +61,9 @@ struct DriveBay {
   bool is_empty = false;  // Its drive has been removed, and may return.
   bool is_blank = false;  // Its drive has no label.
   uint32_t incarnation = 0;
-  std::string copy_area;  // The rest has zeros.
+  // The two parts of its copy of the store. The rest of each has zeros.
+  std::string copy_area;
+  std::string record_base_area;
 };
 
 // The contents of the enclosure's directory.

@@ -31,8 +31,8 @@ Obstacles describe_missing_space(uint64_t missing_bytes, ConversionDirection dir
 // Only drive files have a file system, and only they grow for the copies of the enclosure's store.
 StoreSpec choose_store_spec(const ArrayView& view) {
   const bool has_drive_files = view.enclosure.space.total_bytes != 0;
-  return {.drive_bytes =
-              subtract_saturating(view.drive_bytes, has_drive_files ? 0 : store_copy_area_bytes),
+  return {.drive_bytes = subtract_saturating(
+              view.drive_bytes, has_drive_files ? 0 : get_store_copy_area_bytes(view.drive_bytes)),
           .device_indexes = list_device_indexes(get_drive_inventory(view))};
 }
 

@@ -52,6 +52,21 @@ std::vector<KeyedRecord> list_model_records(const RecordModel& model, RecordTabl
   return records;
 }
 
+void verify_differences(const RecordSet& previous, const RecordSet& records,
+                        RecordChanges changes) {
+  std::erase_if(changes, [&](const auto& change) {
+    return previous.find_qualified_key(change.first) == change.second;
+  });
+  RecordChanges differences;
+  for (const RecordTable table : record_test_tables) {
+    records.visit_differences(previous, table, [&](auto key, auto previous_value, auto value) {
+      EXPECT_EQ(previous_value, previous.find_value(table, key));
+      differences.emplace(qualify_key(table, key), value);
+    });
+  }
+  EXPECT_EQ(differences, changes);
+}
+
 TEST(RecordSet, AgreesWithAMapThroughRandomChanges) {
   std::mt19937 random(7);
   RecordSet records;
@@ -59,7 +74,9 @@ TEST(RecordSet, AgreesWithAMapThroughRandomChanges) {
   for (uint32_t step = 0; step < 400; ++step) {
     const RecordChanges changes = generate_record_changes(random, step < 150 ? 10 : 95);
     const uint64_t expected_bytes = records.count_bytes(/*is_mirrored=*/true, changes);
+    const RecordSet previous = records;
     records.apply_changes(changes);
+    verify_differences(previous, records, changes);
     for (const auto& [key, value] : changes) {
       model.erase(key);
       if (value) {

@@ -146,7 +146,7 @@ TEST_P(LoopDevices, OfAnEarlierReleaseGetCopiesOfTheStoreInUnreservedSpace) {
   ASSERT_OK(commit_transaction({}, {2}));
   EXPECT_ERROR(commit_use(drive_bytes), "beside a copy of the store");
   EXPECT_ERROR(commit_use(extent_bytes), "volume 1 has an extent beyond");
-  ASSERT_OK(commit_use(drive_bytes - store_copy_area_bytes));
+  ASSERT_OK(commit_use(drive_bytes - get_store_copy_area_bytes(drive_bytes)));
   ASSERT_OK(commit_transaction({{1, make_reservation(1, 2, Slot::b)}}));
 
   stop_enclosure();

@@ -3,10 +3,12 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <numeric>
 
 #include "admin/drive_repair/old_files.h"
 #include "common/base/file_tree.h"
 #include "common/protocol/drive_faults.h"
+#include "enclosure/server/record_base.h"
 #include "enclosure/server/store_copy_format.h"
 #include "unit/enclosure/server/enclosure_fixture.h"
 
@@ -14,6 +16,18 @@ namespace dyad::enclosure {
 namespace {
 
 constexpr uint64_t bay_drive_bytes = 64 * mib;
+
+// Returns about 1 KiB for each index, half of it in a mirrored table.
+RecordChanges make_records(uint32_t first_index, uint32_t count) {
+  RecordChanges changes;
+  for (uint32_t index = first_index; index < first_index + count; ++index) {
+    for (const RecordTable table : {RecordTable{1}, first_on_demand_table}) {
+      changes[qualify_key(table, std::to_string(index))] =
+          std::string(500, static_cast<char>(index));
+    }
+  }
+  return changes;
+}
 
 class Bays : public EnclosureTest {
  protected:
@@ -123,6 +137,50 @@ class Bays : public EnclosureTest {
       }
     }
     return indexes;
+  }
+
+  // Returns once a base has them.
+  void store_records(RecordChanges changes) {
+    ASSERT_OK(commit_records(std::move(changes)));
+    const uint64_t generation = read_table().generation;
+    wait_until([&] { return read_base().generation() >= generation; });
+  }
+  wire::RecordBase read_base() {
+    const RecordPage page = read_records(enclosure_record_table, {.max_count = 1});
+    RecordSet records;
+    for (const auto& [key, value] : page.records) {
+      records.apply_changes({{qualify_key(enclosure_record_table, key), value}});
+    }
+    return get_record_base(records);
+  }
+  std::vector<uint32_t> list_base_holders() {
+    std::vector<uint32_t> indexes(drive_count);
+    std::iota(indexes.begin(), indexes.end(), 0);
+    std::erase_if(indexes, [holders = DriveMask(read_base().holder_mask())](uint32_t index) {
+      return !holders[index];
+    });
+    return indexes;
+  }
+  void verify_records_survive_store_loss(const std::vector<uint32_t>& removed_indexes) {
+    const ReservationTable expected = read_table();
+    const RecordPage::Records expected_entries = read_records(first_on_demand_table).records;
+    stop_enclosure();
+    std::ranges::for_each(removed_indexes, [this](uint32_t index) { remove_drive(index); });
+    std::filesystem::remove(store_path_);
+    restart_enclosure();
+    EXPECT_TRUE(read_table() == expected);
+    EXPECT_TRUE(read_records(first_on_demand_table).records == expected_entries);
+  }
+  // Release 1.3.0 refuses any other size, an incarnation, and records.
+  void verify_level_3_files() {
+    stop_enclosure();
+    constexpr uint64_t incarnation_offset = 48;
+    for (uint32_t index = 0; index < drive_count; ++index) {
+      EXPECT_EQ(std::filesystem::file_size(get_path(index)), bay_drive_bytes + page_bytes);
+      EXPECT_EQ(read_bytes_at(get_path(index), bay_drive_bytes + incarnation_offset, 4),
+                std::string(4, '\0'));
+    }
+    EXPECT_TRUE(open_locked_store(media_spec_)->store->load_state()->table.records.is_empty());
   }
 
   const std::string store_path_ = directory_.get_path("reservations.mdb");
@@ -301,6 +359,105 @@ TEST_F(Bays, EraseADeletedVolumeFromAllCopies) {
   EXPECT_GE(count_copies(), 3);
   ASSERT_OK(commit_transaction({}, {9}));
   wait_until([&] { return count_copies() == 0; });
+}
+
+TEST_F(Bays, RebuildTheRecordsFromTheirBaseAndOverlayWithoutTwoHolders) {
+  store_records(make_records(0, 800));
+  RecordChanges changes = make_records(800, 2);
+  changes[qualify_key(RecordTable{1}, "7")] = std::nullopt;
+  changes[qualify_key(first_on_demand_table, "8")] = "changed";
+  ASSERT_OK(commit_records(changes));
+  ASSERT_LT(read_base().generation(), read_table().generation);
+  const std::vector<uint32_t> holders = list_base_holders();
+  ASSERT_EQ(holders.size(), 5);
+  write_bytes_at(get_path(holders[2]), bay_drive_bytes + store_log_area_bytes + 300 * kib,
+                 "corrupt");
+  verify_records_survive_store_loss({holders[0], holders[1]});
+  verify_records_survive_store_loss({});
+}
+
+TEST_F(Bays, CopyOnlyTheOverlayWhenTheLogsEnd) {
+  store_records(make_records(0, 1500));
+  const uint64_t initial_bytes = drives_.copied_bytes;
+  ASSERT_OK(commit_records(make_records(1500, 1)));
+  ASSERT_OK(commit_transaction({}, {1}));
+  restart_enclosure();
+  read_table();
+  EXPECT_LT(drives_.copied_bytes - initial_bytes, 500 * kib);
+}
+
+TEST_F(Bays, MoveTheBaseAwayFromFailedDrives) {
+  store_records(make_records(0, 300));
+  const std::vector<uint32_t> holders = list_base_holders();
+  set_faults(DriveFault::failed, {6, 7});
+  for (const uint32_t index : holders) {
+    ASSERT_OK(fail_drive(index));
+  }
+  wait_until([&] { return read_base().holder_mask() == 0b1111'0010'0000; });
+  verify_records_survive_store_loss(holders);
+}
+
+TEST_F(Bays, RefuseToRebuildTheStoreWithoutItsRecords) {
+  store_records(make_records(0, 300));
+  const std::vector<uint32_t> holders = list_base_holders();
+  stop_enclosure();
+  for (const uint32_t index : holders) {
+    write_bytes_at(get_path(index), bay_drive_bytes + store_log_area_bytes, "corrupt");
+  }
+  std::filesystem::remove(store_path_);
+  EXPECT_ERROR(try_start_enclosure(), "no drive has its records");
+}
+
+TEST_F(Bays, CommitWithoutCopiesWhileTheRecordsFitNeitherBaseNorLog) {
+  for (uint32_t first_index = 0; first_index < 18'000; first_index += 6000) {
+    ASSERT_OK(commit_records(make_records(first_index, 6000)));
+  }
+  ASSERT_OK(commit_transaction({}, {1}));
+  restart_enclosure();
+  StatusOr<ReservationTable> table;
+  while (!table.ok() && !HasFailure()) {  // A handshake may time out during the first commit.
+    table = wait_for_reply(start_read(*tool_));
+    ASSERT_TRUE(table.ok() || absl::IsDeadlineExceeded(table.status())) << table.status();
+  }
+  EXPECT_EQ(table->records.count_records(RecordTable{1}), 18'000);
+}
+
+TEST_F(Bays, ReturnToTheFilesOfLevel3AndLeaveThemAgain) {
+  const auto roll_back = [&] {
+    return commit_transaction({{system_volume_id, make_system_volume(3)}}, {first_partition_id})
+        .status();
+  };
+  store_records(make_records(0, 100));
+  ASSERT_OK(fail_drive(4));
+  EXPECT_ERROR(roll_back(), "drive 4 is out of use");
+  ASSERT_OK(replace_drive(4));
+  ASSERT_OK(roll_back());
+  ASSERT_OK(commit_transaction({{3, make_reservation(3, 1, Slot::a)}}));
+  EXPECT_EQ(connect_drives(Slot::a, 1).read_data(3, get_page_range(3)), make_page('\0'));
+  verify_level_3_files();
+
+  restart_enclosure();
+  use_ = make_drive_use(bay_drive_bytes, drive_count);
+  ASSERT_OK(commit_use());
+  store_records(make_records(0, 50));
+  verify_records_survive_store_loss({4, 5});
+}
+
+TEST_F(Bays, FinishAnInterruptedReturnToLevel3AtTheStart) {
+  ASSERT_OK(fail_drive(4));
+  ASSERT_OK(replace_drive(4));
+  drives_.ignores_use_removal = true;
+  ASSERT_OK(commit_transaction({{system_volume_id, make_system_volume(3)}}, {first_partition_id}));
+  stop_enclosure();
+  ASSERT_GT(std::filesystem::file_size(get_path(0)), bay_drive_bytes + page_bytes);
+  std::filesystem::rename(store_path_, store_path_ + ".removed");
+  EXPECT_ERROR(try_start_enclosure(), "is an old copy");
+
+  std::filesystem::rename(store_path_ + ".removed", store_path_);
+  drives_.ignores_use_removal = false;
+  restart_enclosure();
+  read_table();
+  verify_level_3_files();
 }
 
 TEST_F(Bays, TakeABlankDriveIntoUseAndRefuseItsPredecessor) {

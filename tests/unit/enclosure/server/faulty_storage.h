@@ -102,9 +102,16 @@ struct FaultyDrives final : Drives {
   }
   void prepare_drive(uint32_t drive_index, const DriveChange& change, Reactor& reactor,
                      Callback<void(Status)> on_done) override {
+    if (change.removes_use && ignores_use_removal) {
+      return;
+    }
     files->prepare_drive(drive_index, change, reactor, std::move(on_done));
   }
-  void set_use(const DriveUse& use) override { files->set_use(use); }
+  void set_use(const std::optional<DriveUse>& use) override { files->set_use(use); }
+  Status read_copy(uint32_t drive_index, uint64_t offset_bytes,
+                   MutableBytes output) const override {
+    return files->read_copy(drive_index, offset_bytes, output);
+  }
   void write_copy(uint32_t drive_index, uint64_t offset_bytes,
                   std::shared_ptr<const AlignedBuffer> pages, Reactor& reactor,
                   Callback<void(Status)> on_done) override {
@@ -167,6 +174,7 @@ struct FaultyDrives final : Drives {
   std::atomic<uint64_t> read_count = 0;
   std::atomic<uint64_t> copied_bytes = 0;
   std::atomic<bool> has_no_room_for_copies = false;
+  std::atomic<bool> ignores_use_removal = false;
 };
 
 struct FaultyStore final : ReservationStore {

@@ -85,8 +85,9 @@ TEST_F(Records, AreErasedWithTheFormatLevelAndThenRefused) {
 TEST_F(Records, RefuseOversizedInputButCanBeReplacedInAFullTable) {
   EXPECT_ERROR(
       commit_records({{make_mirrored_key(std::string(max_record_key_bytes + 1, 'k')), ""}}),
-      "expected 1 to 256");
-  EXPECT_ERROR(commit_records({{"", ""}}), "expected 1 to 256");
+      "expected 1 to 255");
+  EXPECT_ERROR(commit_records({{"", ""}}), "expected 1 to 255");
+  EXPECT_ERROR(commit_records({{qualify_key(enclosure_record_table, ""), ""}}), "is reserved");
   const std::string value(max_record_value_bytes - 16, 'v');
   EXPECT_ERROR(commit_records({{make_mirrored_key("key"), value + value}}),
                "max_record_value_bytes");

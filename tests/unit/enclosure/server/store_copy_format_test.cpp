@@ -76,7 +76,7 @@ TEST(DriveLayouts, NeverOverlapOrMoveAsTheDrivesGrow) {
       const DriveLayout earlier =
           geometry.compute_layout(index, std::span(sizes).first(1 + random() % sizes.size()));
       std::vector<Extent> extents{
-          {layout.copy_offset, max_copy_log_bytes},
+          {layout.copy_offset, get_copy_bytes(geometry.drive_bytes)},
           {geometry.get_start_offset(index) + geometry.drive_bytes, page_bytes}};
       for (uint64_t offset = 0; offset < sizes.back(); offset += extents.back().length_bytes) {
         extents.push_back(layout.map_prefix({offset, UINT32_MAX}));
