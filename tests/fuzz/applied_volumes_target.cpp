@@ -25,7 +25,7 @@ bool fuzz_applied_volumes(Input& input) {
     contents.volumes[id] = {input.mutate_number(id), input.take_value<Epoch>(),
                             input.take_value<Lsn>(), input.mutate_number(id),
                             input.mutate_number(first_version_id)};
-    VersionTree tree(id);
+    VersionTree tree(id, id);
     for (uint32_t index = input.take_index(4); index > 0; --index) {
       tree.branch_volume(id + input.take_index(3), 1 + input.take_index(9), input.take_index(20));
     }

@@ -37,11 +37,25 @@ void PartitionCatalog::follow_assignment() {
   }
 }
 
-PartitionCatalog::Family& PartitionCatalog::get_family(FamilyId family_id) {
-  const auto family = families_.find(family_id);
-  return (family != families_.end() ? family
-                                    : families_.insert({family_id, {VersionTree(family_id)}}).first)
-      ->second;
+// A clone or a restore stores the tree. So without one, only the first volume can have an entry.
+void PartitionCatalog::add_initial_trees() {
+  const auto add_tree = [this](FamilyId family_id, VolumeId first_volume_id) {
+    if (!families_.contains(family_id)) {
+      families_.insert({family_id, {VersionTree(family_id, first_volume_id)}});
+    }
+  };
+  const std::vector<VolumeVersions>& assigned_volumes = context_.assignment.versions.volumes;
+  for (const VolumeVersions& volume : assigned_volumes) {
+    if (volume.origin_version_id == 0) {
+      add_tree(volume.family_id, volume.volume_id);
+    }
+  }
+  for (const auto& [volume_id, volume] : volumes_) {
+    add_tree(volume.family_id, volume_id);
+  }
+  for (const VolumeVersions& volume : assigned_volumes) {
+    add_tree(volume.family_id, 0);
+  }
 }
 
 const PartitionCatalog::Family* PartitionCatalog::find_family(FamilyId family_id) const {
@@ -135,7 +149,7 @@ void PartitionCatalog::try_branch_volume(const VolumeVersions& volume) {
   if (!has_room(is_clone ? 1 : 0, max_added_chain_count)) {
     return;
   }
-  VersionTree& tree = get_family(volume.family_id).tree;
+  VersionTree& tree = families_.at(volume.family_id).tree;
   const std::optional<VersionId> version_id =
       tree.branch_volume(volume.volume_id, volume.origin_version_id,
                          std::max(is_clone ? 0 : applied->second.version_id, lost_version_id_));
@@ -189,7 +203,7 @@ StatusOr<std::optional<VersionId>> PartitionCatalog::reserve_version(VolumeId vo
                     context_.assignment.id));
   }
   used_id = std::max(used_id, lost_version_id_);
-  VersionTree& tree = get_family(volume->family_id).tree;
+  VersionTree& tree = families_.at(volume->family_id).tree;
   const std::optional<VersionId> version_id = tree.find_successor(volume_id, used_id);
   if (!version_id) {
     if (!tree.extend_volume(volume_id, used_id)) {
@@ -334,6 +348,7 @@ void PartitionCatalog::remove_deleted_volumes() {
 
 void PartitionCatalog::update_versions() {
   const VersionAssignment& versions = context_.assignment.versions;
+  add_initial_trees();
   remove_deleted_volumes();
   for (const VolumeVersions& volume : versions.volumes) {
     if (awaits_branch(volume.volume_id)) {
@@ -356,7 +371,7 @@ void PartitionCatalog::update_versions() {
     add_readable_versions(volume);
   }
   for (const KeptVersion& kept : kept_versions_) {
-    get_family(find_assigned_volume(kept.volume_id)->family_id)
+    families_.at(find_assigned_volume(kept.volume_id)->family_id)
         .readable_ids.push_back(kept.version_id);
   }
   absl::erase_if(families_, [](const auto& entry) {
@@ -371,7 +386,7 @@ void PartitionCatalog::update_versions() {
 }
 
 void PartitionCatalog::add_readable_versions(const VolumeVersions& volume) {
-  Family& family = get_family(volume.family_id);
+  Family& family = families_.at(volume.family_id);
   family.readable_ids.push_back(get_applied_version(volume.volume_id));
   const auto applied = volumes_.find(volume.volume_id);
   const VersionId first_open_id =

@@ -90,7 +90,7 @@ class PartitionCatalog final : public VersionCatalog {
     bool has_epoch_ended = false;
   };
 
-  Family& get_family(FamilyId family_id);
+  void add_initial_trees();
   const Family* find_family(FamilyId family_id) const;
   size_t count_chains() const;
   bool has_room(size_t added_volume_count, size_t added_chain_count) const;

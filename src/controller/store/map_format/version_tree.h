@@ -47,13 +47,14 @@ class VersionTree {
   // The first volume has the numbers up to this one without a stored chain.
   static constexpr VersionId last_initial_version_id = 1U << 28;
 
-  explicit VersionTree(FamilyId family_id) : chains_{make_initial_chain(family_id)} {}
+  VersionTree(FamilyId family_id, VolumeId first_volume_id)
+      : chains_{{family_id, first_volume_id, initial_versions}} {}
   // `chains` must pass is_well_formed.
   explicit VersionTree(std::vector<VersionChain> chains) : chains_(std::move(chains)) {}
   static bool is_well_formed(std::span<const VersionChain> chains);
 
   std::span<const VersionChain> get_chains() const { return chains_; }
-  // It is empty for a tree that was never changed.
+  // It is empty while the tree has only the first volume's initial numbers.
   std::span<const VersionChain> get_stored_chains() const;
 
   // See VersionCatalog. A version of no chain is a child of first_version_id.
@@ -77,9 +78,8 @@ class VersionTree {
   void remove_versions(std::span<const VersionInterval> dead_versions);
 
  private:
-  static VersionChain make_initial_chain(FamilyId family_id) {
-    return {family_id, family_id, {first_version_id, last_initial_version_id}};
-  }
+  static constexpr VersionInterval initial_versions{first_version_id, last_initial_version_id};
+
   // The result is a child of `parent_id`, above all other versions.
   std::optional<VersionId> add_chain(VolumeId volume_id, VersionId parent_id, VersionId used_id);
   std::optional<size_t> find_chain(VersionId version_id) const;

@@ -218,7 +218,7 @@ TEST(AppliedVolumes, DecodeToThemselvesUnlessTheyAreTruncated) {
                             random.draw_between(1, 9),
                             random.draw_between(0, 9),
                             random.draw_between(0, 9)};
-    VersionTree tree(id);
+    VersionTree tree(id, id);
     for (uint32_t index = random.draw_between(1, 4); index > 0; --index) {
       tree.branch_volume(id + index, random.draw_between(1, 9), 0);
     }
