@@ -38,7 +38,7 @@ paths:
                   reported_by: &slot {$ref: "#/components/schemas/Slot"}
                   state: &state {$ref: "#/components/schemas/State"}
                   token: {type: string, description: The name of the caller's token.}
-                  role: &role {enum: [administrator, read-only]}
+                  role: &role {enum: [administrator, provisioner, read-only]}
         default: *error
   /v1/status:
     get:
@@ -411,6 +411,17 @@ paths:
             schema: {type: object, required: [size_bytes], properties: {size_bytes: {type: integer}}}
             example: {size_bytes: 2097152}
       responses: *volume_responses
+  /v1/volumes/{volume}/rename:
+    post:
+      summary: Rename a volume
+      parameters: [*volume, *key]
+      x-example-status: 409
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [name], properties: {name: {type: string}}}
+            example: {name: ledger}
+      responses: *volume_responses
   /v1/volumes/{volume}/move:
     post:
       summary: Change a volume's preferred owner
@@ -708,6 +719,96 @@ paths:
             example: {volumes: [ledger]}
       responses: *host_responses
 
+  /v1/host-groups:
+    get:
+      summary: List the host groups
+      responses:
+        "200":
+          description: All host groups.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  host_groups:
+                    type: array
+                    items: &group_schema
+                      type: object
+                      properties:
+                        name: {type: string}
+                        hosts: *strings
+                        mappings:
+                          type: array
+                          items:
+                            type: object
+                            properties:
+                              volume: {type: string}
+                              read_only: {type: boolean}
+                              lun: {type: [integer, "null"], description: Null if the members' LUNs differ.}
+        default: *error
+    post:
+      summary: Create a host group. Format level 4
+      parameters: [*key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [name], properties: {name: {type: string}, hosts: *strings}}
+            example: {name: cluster}
+      responses: &group_responses
+        "200":
+          description: The host group.
+          content: {application/json: {schema: *group_schema}}
+        default: *error
+  /v1/host-groups/{group}:
+    get:
+      summary: Get a host group
+      parameters: [&group {name: group, in: path, required: true, schema: {type: string}, example: cluster}]
+      responses: *group_responses
+    delete:
+      summary: Delete a host group. Its members keep their volumes
+      parameters: [*group, *key]
+      responses: *deletion_responses
+  /v1/host-groups/{group}/add:
+    post:
+      summary: Add hosts, which get the group's volumes
+      parameters: [*group, *key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [hosts], properties: {hosts: *strings, force: {type: boolean}}}
+            example: {hosts: [db1]}
+      responses: *group_responses
+  /v1/host-groups/{group}/map:
+    post:
+      summary: Give every member access to volumes
+      parameters: [*group, *key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [volumes], properties: {volumes: *strings, read_only: {type: boolean}, force: {type: boolean}}}
+            example: {volumes: [ledger]}
+      responses: *group_responses
+  /v1/host-groups/{group}/unmap:
+    post:
+      summary: End every member's access to volumes. If one is connected, this needs `force`
+      parameters: [*group, *key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [volumes], properties: {volumes: *strings, force: {type: boolean}}}
+            example: {volumes: [ledger]}
+      responses: *group_responses
+  /v1/host-groups/{group}/remove:
+    post:
+      summary: Remove hosts, which lose the group's volumes. If one is connected, this needs `force`
+      parameters: [*group, *key]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [hosts], properties: {hosts: *strings, force: {type: boolean}}}
+            example: {hosts: [db1]}
+      responses: *group_responses
+
   /v1/upgrade:
     get:
       summary: Get the progress of an upgrade, a rollback or an activation
@@ -818,7 +919,13 @@ paths:
                 properties:
                   tokens:
                     type: array
-                    items: {type: object, properties: {name: {type: string}, role: *role}}
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        role: *role
+                        expires: {type: [string, "null"], format: date-time}
+                        expired: {type: boolean}
         default: *error
     post:
       summary: Add a token that the client has generated
@@ -828,10 +935,12 @@ paths:
           application/json:
             schema:
               type: object
-              required: [name, read_only, secret_sha256]
+              required: [name, secret_sha256]
               properties:
                 name: {type: string}
-                read_only: {type: boolean}
+                role: {enum: [admin, administrator, provisioner, read-only]}
+                read_only: {type: boolean, description: Give either this field or `role`.}
+                lifetime_seconds: {type: integer, minimum: 1, description: "Without it, the token never expires."}
                 secret_sha256: &token_hash {type: string, pattern: "^[0-9a-fA-F]{64}$"}
             example:
               name: metrics
@@ -861,11 +970,33 @@ paths:
       summary: Get the certificates that a client should trust
       responses: &certificate_responses
         "200":
-          description: Both are PEM. `staged` is empty outside a rotation.
+          description: The certificates are PEM. `current` and `staged` are built in, and `staged` is empty outside a rotation.
           content:
             application/json:
-              schema: {type: object, properties: {current: {type: string}, staged: {type: string}}}
+              schema:
+                type: object
+                properties:
+                  current: {type: string}
+                  staged: {type: string}
+                  imported:
+                    type: [object, "null"]
+                    properties: {chain: {type: string}, subject: {type: string}, expires: {type: string, format: date-time}}
         default: *error
+  /v1/certificate/imported:
+    post:
+      summary: Present the operator's certificate on new connections. Both fields are PEM
+      parameters: [*key]
+      x-example-status: 400
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [chain, secret_key], properties: {chain: {type: string}, secret_key: {type: string}}}
+      responses: *certificate_responses
+    delete:
+      summary: Present the built-in certificate again
+      parameters: [*key]
+      x-example-status: 404
+      responses: *certificate_responses
   /v1/certificate/commit:
     post:
       summary: Present the staged certificate on new connections
@@ -1254,6 +1385,7 @@ components:
           description: By volume name. Not in the status.
         read_only_volumes: {type: array, items: {type: string}, x-optional: true, description: The read-only mappings. Not in the status.}
         all_read_only: {type: boolean, x-optional: true, description: Later volumes are mapped read-only too. Not in the status.}
+        group: {type: string, description: Its host group. Empty if it has none.}
         skips_relogin_delay: {type: boolean, x-optional: true, description: Not in the status.}
     Upgrade:
       type: object

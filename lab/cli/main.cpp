@@ -20,6 +20,7 @@ void add_commands(const Command& program) {
   add_snapshot_commands(program);
   add_schedule_commands(program);
   add_host_commands(program);
+  add_host_group_commands(program);
   add_drive_commands(program);
   add_pool_commands(program);
   add_controller_commands(program);

@@ -1,6 +1,7 @@
 #include "controller/cache_boot.h"
 
 #include "common/base/log.h"
+#include "common/io/cache_encryption.h"
 
 namespace dyad {
 namespace {
@@ -52,8 +53,9 @@ Task<StatusOr<CacheFile>> open_existing_file(CacheMedium& medium, const BootHear
   }
   const auto file = CacheFile::open(medium, *memory);
   // This firmware reads the array's format level, so it knows the format of the array's caches.
+  const uint64_t cache_bytes = CacheFile::get_file_bytes(expected.frame_count);
   if (absl::IsInvalidArgument(file.status()) &&
-      memory->size() == CacheFile::get_file_bytes(expected.frame_count)) {
+      (memory->size() == cache_bytes || memory->size() == cache_bytes + encryption_header_bytes)) {
     co_return make_error(StatusCode::kDataLoss, "its header is corrupt");
   }
   if (!file.ok()) {

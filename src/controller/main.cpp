@@ -17,6 +17,7 @@
 #include "common/boot/exit_codes.h"
 #include "common/boot/supervisor_link.h"
 #include "common/config/array_config.h"
+#include "common/config/feature_use.h"
 #include "common/config/node_config.h"
 #include "common/config/secret_watcher.h"
 #include "common/firmware/local_platform.h"
@@ -161,7 +162,10 @@ Status run_with_progress(const std::function<Status()>& operation,
 // The cache moves only at a boot. But whether a reboot is trusted to keep it changes at once.
 void apply_format_level(const ControlPlane& control_plane, const Controller& controller,
                         MappedCacheMedium& medium) {
-  const uint32_t level = control_plane.get_view().config->format_level();
+  const std::shared_ptr<const wire::ArrayConfig> config = control_plane.get_view().config;
+  const uint32_t level = config->format_level();
+  medium.set_encryption(config->access().saved_cache_private_key(),
+                        has_feature(get_usable_format_level(*config), Feature::encrypted_cache));
   if (medium.set_live_cache_enabled(has_feature(level, Feature::saved_cache))) {
     if (const std::optional<CacheFile> file = controller.get_cache_file()) {
       file->get_header().set_retention_id(medium.get_retention_id());

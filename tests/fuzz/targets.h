@@ -12,8 +12,11 @@ bool fuzz_applied_volumes(Input& input);
 bool fuzz_maintenance_section(Input& input);
 bool fuzz_block_map(Input& input);
 bool fuzz_cache_file(Input& input);
+bool fuzz_certificate(Input& input);
+bool fuzz_saved_cache(Input& input);
 bool fuzz_enclosure_client(Input& input);
 bool fuzz_enclosure_server(Input& input);
+bool fuzz_host_groups(Input& input);
 bool fuzz_host_reservations(Input& input);
 bool fuzz_image(Input& input);
 bool fuzz_iscsi(Input& input);
@@ -41,8 +44,11 @@ constexpr std::array all_targets{Target{"applied_volumes", fuzz_applied_volumes}
                                  Target{"maintenance_section", fuzz_maintenance_section},
                                  Target{"block_map", fuzz_block_map},
                                  Target{"cache_file", fuzz_cache_file},
+                                 Target{"certificate", fuzz_certificate},
+                                 Target{"saved_cache", fuzz_saved_cache},
                                  Target{"enclosure_client", fuzz_enclosure_client},
                                  Target{"enclosure_server", fuzz_enclosure_server},
+                                 Target{"host_groups", fuzz_host_groups},
                                  Target{"host_reservations", fuzz_host_reservations},
                                  Target{"image", fuzz_image},
                                  Target{"iscsi", fuzz_iscsi},

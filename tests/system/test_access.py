@@ -5,33 +5,29 @@ import uuid
 
 import pytest
 
+from access_harness import copy_profile, create_client
 from api_harness import read_token, send_request
 from lab_harness import (
     DYAD,
-    Lab,
     run_program,
     wait_until,
 )
 
 HOST_NQN = "nqn.2025-01.com.example:db1"
 LIGHT_LOAD = ("load", "rw=randrw rate_iops=200", f"--host-nqn={HOST_NQN}")
-
-
-def copy_profile(lab, name, token_path=None):
-    """Returns another client of the lab's array."""
-    client = Lab(lab.directory.with_name(name))
-    client.directory.mkdir()
-    for file_name in ("profile.toml", "certificate.pem"):
-        shutil.copy(lab.directory / file_name, client.directory)
-    shutil.copy(token_path or lab.directory / "token", client.directory / "token")
-    return client
-
-
-def create_client(lab, name, *flags):
-    token_path = lab.directory.with_name(f"{name}.token")
-    lab.run_command("token", "create", name, "--output", token_path, *flags)
-    assert token_path.stat().st_mode & 0o077 == 0
-    return copy_profile(lab, name, token_path)
+PROVISIONING_PATHS = {
+    "/v1/host-groups",
+    "/v1/host-groups/*/add",
+    "/v1/host-groups/*/map",
+    "/v1/hosts",
+    "/v1/hosts/*/map",
+    "/v1/schedules",
+    "/v1/snapshots",
+    "/v1/volumes",
+    "/v1/volumes/*/clone",
+    "/v1/volumes/*/limits",
+    "/v1/volumes/*/resize",
+}
 
 
 def get_ping_statuses(client):
@@ -62,6 +58,45 @@ def test_read_only_token_is_refused_on_every_change_route(lab):
         assert (status == 403) == (route["method"] != "GET"), route
     assert len(list_audit_entries(lab)) == 1
     wait_for_log_text(lab, "token=metrics client=127.0.0.1 outcome=PERMISSION_DENIED")
+
+
+def test_provisioner_provisions_but_neither_destroys_nor_gains_rights(lab):
+    lab.create(format_level=4)
+    client = create_client(lab, "automation", "--role", "provisioner")
+    client.run_command("volume", "create", "ledger", "--size", "1MiB")
+    client.run_command("volume", "resize", "ledger", "--size", "2MiB")
+    client.run_command("host", "add", "db1", "--nqn", HOST_NQN)
+    client.run_command("host", "map", "db1", "ledger")
+    client.expect_failure("--force needs the role admin", "host", "map", "db1", "ledger", "--force")
+
+    for route in send_request(client, "b", "GET", "/v1/routes")[1]["routes"]:
+        method, path = route["method"], route["path"]
+        status, _ = send_request(client, "b", method, path.replace("*", "missing"))
+        if method != "GET":
+            assert (status != 403) == (method == "POST" and path in PROVISIONING_PATHS), route
+
+
+def test_both_controllers_refuse_a_token_after_its_expiry(lab):
+    lab.create(format_level=4)
+    lasting_client = create_client(lab, "lasting", "--expires", "90d")
+    lasting_client.run_command("token", "rotate")
+    brief_client = create_client(lab, "brief", "--role", "read-only", "--expires", "1s")
+    wait_until(lambda: get_ping_statuses(brief_client) == [401, 401], "the token to expire")
+    brief_client.expect_failure("token 'brief' expired at", "volume", "list")
+    tokens = lasting_client.run_json("token", "list")["tokens"]
+    assert [(bool(token["expires"]), token["expired"]) for token in tokens] == [
+        (False, False),
+        (True, False),
+        (True, True),
+    ]
+
+
+def test_limited_tokens_need_format_level_4(lab, tmp_path):
+    lab.create(format_level=3)
+    token_path = tmp_path / "x.token"
+    for flags in (("--role", "provisioner"), ("--expires", "1h")):
+        lab.expect_failure("format level 4", "token", "create", "x", "--output", token_path, *flags)
+    assert not token_path.exists()
 
 
 def test_rotated_and_revoked_tokens_are_refused_by_both_controllers(lab):

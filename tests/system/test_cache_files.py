@@ -231,6 +231,57 @@ def test_battery_saves_the_live_cache_in_a_power_loss(disk_lab):
     assert get_cache_path(lab, "a").is_file() and not live_path.exists()
 
 
+def list_data_samples(cache_contents):
+    """Returns the beginning of every 16th page that is not blank, from the second MiB on."""
+    samples = {cache_contents[offset : offset + 64] for offset in range(2**20, len(cache_contents), 2**16)}
+    return samples - {bytes(64)}
+
+
+@pytest.mark.parametrize("saver", ["battery", "sync-cache"])
+def test_saved_cache_is_encrypted_and_restores_after_a_secret_rotation(disk_lab, tmp_path, saver):
+    lab = disk_lab
+    history = create_dirty_array(lab, format_level=4)
+    status = lab.get_status()
+    cache_path = get_cache_path(lab, "a")
+    samples = list_data_samples(cache_path.read_bytes())
+    lab.inject_fault("battery-failure", "b")
+    if saver == "battery":
+        lab.inject_fault("power-loss", "a")
+    else:
+        for node in ("a", "enclosure"):
+            lab.inject_fault("kill", node)
+        run_node_command(lab, "a", "sync-cache")
+        lab.inject_fault("restart", "enclosure")
+    saved_contents = cache_path.read_bytes()
+    assert not cache_path.is_symlink() and saved_contents.startswith(b"DYADCENC")
+    assert samples and not any(sample in saved_contents for sample in samples)
+
+    secret_path = tmp_path / "new-secret"
+    secret_path.touch(0o600)
+    secret_path.write_text("5" * 64)
+    run_node_command(lab, "a", "stage-secret", secret_path)
+    run_node_command(lab, "a", "commit-secret", secret_path, "--skip=a", "--skip=b")
+    run_node_command(lab, "a", "restore-cache", shutil.move(cache_path, tmp_path / "copy"))
+    assert cache_path.read_bytes() == saved_contents
+    lab.inject_fault("restart", "a")
+    wait_for_new_boot(lab, status)
+    lab.wait_for_state("solo")
+    verify_data(lab, history)
+
+
+@pytest.mark.parametrize("offset", [0, 16])
+def test_controller_rejoins_with_a_damaged_encryption_header(disk_lab, offset):
+    lab = disk_lab
+    lab.create(**ARRAY_OPTIONS, format_level=4)
+    lab.inject_fault("power-loss", "a")
+    with get_cache_path(lab, "a").open("r+b") as cache_file:
+        cache_file.seek(offset)
+        cache_file.write(bytes(8))
+    lab.inject_fault("restart", "a")
+    lab.wait_until_balanced()
+    assert "quarantining the cache file" in (lab.directory / "a.log").read_text()
+
+
 def test_removing_a_lab_removes_the_live_caches_of_killed_controllers(disk_lab):
     create_dirty_array(disk_lab)
     live_paths = [get_cache_path(disk_lab, slot).readlink() for slot in "ab"]

@@ -6,11 +6,11 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
-#include <array>
 #include <cstring>
 
 #include "common/base/check.h"
 #include "common/base/network_namespace.h"
+#include "common/config/certificates.h"
 #include "common/protocol/management.h"
 
 namespace dyad::api {
@@ -27,14 +27,11 @@ size_t append_reply_data(char* data, size_t /*element_bytes*/, size_t byte_count
 // The stored configuration has such a certificate in place of the sealed one. Unlike any other of
 // an array, it names no management address.
 bool is_placeholder_certificate(X509* certificate) {
-  std::array<char, 64> subject{};
-  X509_NAME_oneline(X509_get_subject_name(certificate), subject.data(), subject.size());
   const std::unique_ptr<GENERAL_NAMES, decltype(&GENERAL_NAMES_free)> names(
       static_cast<GENERAL_NAMES*>(
           X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)),
       GENERAL_NAMES_free);
-  return std::string_view(subject.data()).starts_with("/CN=Dyad array") &&
-         sk_GENERAL_NAME_num(names.get()) == 1;
+  return is_built_in_certificate(certificate) && sk_GENERAL_NAME_num(names.get()) == 1;
 }
 
 }  // namespace
@@ -45,12 +42,14 @@ class TransferGroup::Transfer {
       : multi_handle_(multi_handle),
         slot_(request.slot),
         endpoint_(request.endpoint),
-        network_namespace_(request.network_namespace) {
+        network_namespace_(request.network_namespace),
+        trusted_certificates_(
+            parse_certificates(request.certificate_pem).value_or(CertificateChain())) {
     CHECK(handle_ != nullptr);
     for (const std::string& line : request.header_lines) {
       headers_ = curl_slist_append(headers_, line.c_str());
     }
-    set_option(CURLOPT_URL, ("https://" + to_string(endpoint_) + request.path).c_str());
+    set_url(request.path);
     set_option(CURLOPT_CUSTOMREQUEST, request.method.c_str());
     set_option(CURLOPT_HTTPHEADER, headers_);
     if (request.method != "GET") {
@@ -75,6 +74,7 @@ class TransferGroup::Transfer {
     curl_multi_remove_handle(multi_handle_, handle_);
     curl_easy_cleanup(handle_);
     curl_slist_free_all(headers_);
+    curl_slist_free_all(redirection_);
   }
 
   StatusOr<HttpReply> take_result(CURLcode code) {
@@ -107,11 +107,33 @@ class TransferGroup::Transfer {
     return descriptor;
   }
 
-  // The certificate is unverified here, so it only selects an error message.
+  // A certificate of the profile identifies the array at any address. One that only has an issuer
+  // there must name the address, because that issuer certifies other servers too.
   static int verify_certificate(X509_STORE_CTX* store, void* context) {
-    static_cast<Transfer*>(context)->has_placeholder_certificate_ =
-        is_placeholder_certificate(X509_STORE_CTX_get0_cert(store));
+    auto& transfer = *static_cast<Transfer*>(context);
+    X509* presented = X509_STORE_CTX_get0_cert(store);
+    // The certificate is unverified here, so this only selects an error message.
+    transfer.has_placeholder_certificate_ = is_placeholder_certificate(presented);
+    const auto is_presented = [&](const Certificate& trusted) {
+      return X509_cmp(trusted.get(), presented) == 0;
+    };
+    if (std::ranges::none_of(transfer.trusted_certificates_, is_presented) &&
+        X509_VERIFY_PARAM_set1_ip_asc(X509_STORE_CTX_get0_param(store),
+                                      transfer.endpoint_.host.c_str()) != 1) {
+      return 0;
+    }
     return X509_verify_cert(store) == 1 ? 1 : 0;
+  }
+
+  // A profile that has the built-in certificate asks for it, and so is independent of imports.
+  void set_url(const std::string& path) {
+    std::string authority = to_string(endpoint_);
+    if (std::ranges::any_of(trusted_certificates_, is_built_in_certificate, &Certificate::get)) {
+      redirection_ = curl_slist_append(nullptr, ("::" + authority).c_str());
+      set_option(CURLOPT_CONNECT_TO, redirection_);
+      authority = built_in_server_name;
+    }
+    set_option(CURLOPT_URL, ("https://" + authority + path).c_str());
   }
 
   static CURLcode configure_tls(CURL* /*handle*/, void* tls_context, void* context) {
@@ -131,8 +153,7 @@ class TransferGroup::Transfer {
     return value;
   }
 
-  // The array's self-signed certificate is the only trust anchor. It identifies the array at any
-  // address, so its names are not checked.
+  // The profile's certificates are the only trust anchors. verify_certificate checks the names.
   void pin_certificate(std::string_view certificate_pem) {
     curl_blob certificate{.data = const_cast<char*>(certificate_pem.data()),
                           .len = certificate_pem.size(),
@@ -168,9 +189,11 @@ class TransferGroup::Transfer {
   CURLM* multi_handle_;
   CURL* handle_ = curl_easy_init();
   curl_slist* headers_ = nullptr;
+  curl_slist* redirection_ = nullptr;
   Slot slot_;
   Endpoint endpoint_;
   std::string network_namespace_;
+  CertificateChain trusted_certificates_;
   Status socket_status_;
   bool has_placeholder_certificate_ = false;
   std::string reply_body_;

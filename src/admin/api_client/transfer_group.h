@@ -16,7 +16,7 @@ struct HttpRequest {
   Slot slot = Slot::a;
   Endpoint endpoint;
   std::string network_namespace;     // As in Profile.
-  std::string_view certificate_pem;  // The only certificate that the server may present.
+  std::string_view certificate_pem;  // The contents of the profile's certificate_file.
   std::string method;
   std::string path;
   std::vector<std::string> header_lines;

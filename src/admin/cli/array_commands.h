@@ -10,6 +10,7 @@ namespace dyad::cli {
 void add_status_command(const Command& program);
 void add_volume_commands(const Command& program);
 void add_host_commands(const Command& program);
+void add_host_group_commands(const Command& program);
 void add_drive_commands(const Command& program);
 void add_pool_commands(const Command& program);
 void add_controller_commands(const Command& program);

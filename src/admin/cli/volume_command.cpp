@@ -151,6 +151,17 @@ void add_resize_command(const Command& parent) {
   });
 }
 
+void add_rename_command(const Command& parent) {
+  const Command command = parent.add_subcommand("rename", "Rename a volume. Its hosts keep it");
+  const std::string& name = command.add_argument("OLD", "The volume");
+  const std::string& new_name = command.add_argument("NEW", "Its new name");
+  set_array_action(command, [&](ArraySession& session) -> Status {
+    ASSIGN_OR_RETURN(const std::string path, get_volume_path(name));
+    return session.print_result(session.post_change(path + "/rename", {{"name", new_name}}),
+                                format_volume);
+  });
+}
+
 void add_move_command(const Command& parent) {
   const Command command = parent.add_subcommand(
       "move", "Hand a volume over to a controller; at format level 4, with its partition");
@@ -337,6 +348,7 @@ void add_volume_commands(const Command& program) {
   add_clone_command(parent);
   add_list_command(parent);
   add_resize_command(parent);
+  add_rename_command(parent);
   add_move_command(parent);
   add_limit_command(parent);
   add_reservations_command(parent);

@@ -2,7 +2,10 @@
 
 #include "admin/install/cache_verification.h"
 #include "admin/provision/enclosure_session.h"
+#include "common/config/field_checks.h"
 #include "common/config/node_config.h"
+#include "common/config/secret_sealer.h"
+#include "common/config/secret_watcher.h"
 #include "common/io/mapped_cache_medium.h"
 #include "controller/datapath/cache/cache_file.h"
 
@@ -46,6 +49,23 @@ StatusOr<wire::ArrayConfig> read_array_config(const std::string& config_path) {
   return decode_array_config(table);
 }
 
+// Decrypts `file_contents` in memory.
+StatusOr<std::vector<std::byte>> decrypt_source(const std::string& config_path, Bytes file_contents,
+                                                StatusOr<wire::ArrayConfig> array) {
+  if (!array.ok()) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        "it is encrypted, and its key is on the drives: {}; start the enclosure first",
+        get_message(array.status()));
+  }
+  ASSIGN_OR_RETURN(const ControllerConfig config, load_controller_config(config_path));
+  ASSIGN_OR_RETURN(const ArraySecret secret, load_array_secret(config.secret_file));
+  RETURN_IF_ERROR(SecretSealer(secret).open_secrets(*array));
+  std::vector<std::byte> cache(file_contents.size() - encryption_header_bytes);
+  RETURN_IF_ERROR(decrypt_cache(file_contents, array->access().saved_cache_private_key(), cache));
+  return cache;
+}
+
 // The drives identify the array. While the enclosure is down, the existing cache does.
 Status check_source_array(const CacheFile& source, const std::string& source_path,
                           const StatusOr<wire::ArrayConfig>& config,
@@ -86,7 +106,8 @@ Status restore_cache_file(const std::string& config_path, const std::string& sou
                           bool allows_corruption) {
   ASSIGN_OR_RETURN(const LockedCache cache, lock_cache(config_path));
   ASSIGN_OR_RETURN(const auto mapping, MappedFile::open_read_only(source_path));
-  const StatusOr<CacheFile> source = CacheFile::open(*cache.medium, mapping->get_bytes());
+  StatusOr<CacheFile> source =
+      CacheFile::open(*cache.medium, skip_encryption_header(mapping->get_bytes()));
   if (!source.ok()) {
     return make_unusable_error(source_path, get_message(source.status()));
   }
@@ -105,6 +126,13 @@ Status restore_cache_file(const std::string& config_path, const std::string& sou
   const StatusOr<wire::ArrayConfig> config = read_array_config(config_path);
   StatusOr<CacheFile> existing = cache.open_file();
   RETURN_IF_ERROR(check_source_array(*source, source_path, config, existing));
+  std::vector<std::byte> plaintext;
+  if (is_encrypted_cache(mapping->get_bytes())) {
+    auto result = decrypt_source(config_path, mapping->get_bytes(), config);
+    RETURN_IF_ERROR(add_context("cannot verify " + source_path, result.status()));
+    plaintext = *std::move(result);
+    ASSIGN_OR_RETURN(source, CacheFile::open(*cache.medium, plaintext));
+  }
   if (const Status status = verify_cache_contents(*source, config.ok() ? &*config : nullptr);
       !status.ok() && !allows_corruption) {
     return make_unusable_error(

@@ -52,6 +52,13 @@ std::string format_size(uint64_t byte_count) {
   return fmt::format("{:.4g} {}", value, suffixes.at(index));
 }
 
+int64_t get_unix_time_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+std::string format_unix_time(int64_t unix_time_ms) {
+  return absl::FormatTime("%E4Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(unix_time_ms),
+                          absl::UTCTimeZone());
+}
+
 StatusOr<Duration> parse_duration(std::string_view text) {
   std::string normalized = normalize_text(text);
   std::erase(normalized, ' ');

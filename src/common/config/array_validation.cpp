@@ -4,6 +4,7 @@
 
 #include "common/config/array_config.h"
 #include "common/config/field_checks.h"
+#include "common/config/host_group_edits.h"
 #include "common/config/luns.h"
 #include "common/config/names.h"
 #include "common/config/port_edits.h"
@@ -151,6 +152,7 @@ class ConfigValidator {
     for (const wire::HostConfig& host : config_.hosts()) {
       RETURN_IF_ERROR(add_context("host " + host.name(), add_host(host)));
     }
+    RETURN_IF_ERROR(validate_host_groups(config_));
     RETURN_IF_ERROR(validate_lun_histories(config_));
     RETURN_IF_ERROR(add_context("schedules", validate_schedules(config_)));
     RETURN_IF_ERROR(add_context("journal_pool", validate_journal_pool(config_, drive_bytes_)));

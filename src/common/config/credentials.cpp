@@ -2,14 +2,15 @@
 
 #include <absl/strings/escaping.h>
 #include <openssl/err.h>
-#include <openssl/pem.h>
 #include <openssl/rand.h>
+#include <openssl/sha.h>
 #include <openssl/x509v3.h>
 
 #include <array>
 #include <memory>
 
 #include "common/base/check.h"
+#include "common/config/certificates.h"
 
 namespace dyad {
 namespace {
@@ -44,12 +45,6 @@ bool sign_certificate(X509* certificate, EVP_PKEY* key, const std::string& alter
          X509_sign(certificate, key, EVP_sha256()) > 0;
 }
 
-std::string read_pending_text(BIO* buffer) {
-  std::string text(BIO_ctrl_pending(buffer), '\0');
-  BIO_read(buffer, text.data(), static_cast<int>(text.size()));
-  return text;
-}
-
 Status make_certificate_error() {
   std::array<char, 256> cause{};
   ERR_error_string_n(ERR_get_error(), cause.data(), cause.size());
@@ -63,21 +58,14 @@ StatusOr<Credentials> generate_credentials(const std::vector<Endpoint>& manageme
   for (const Endpoint& address : management_addresses) {
     alternative_names += ",IP:" + address.host;
   }
-  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
-      EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
-  const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
-  const std::unique_ptr<BIO, decltype(&BIO_free)> pem(BIO_new(BIO_s_mem()), BIO_free);
-  if (!key || !certificate || !pem ||
-      !sign_certificate(certificate.get(), key.get(), alternative_names) ||
-      PEM_write_bio_X509(pem.get(), certificate.get()) != 1) {
+  const PrivateKey key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
+  const Certificate certificate(X509_new(), X509_free);
+  if (!key || !certificate || !sign_certificate(certificate.get(), key.get(), alternative_names)) {
     return make_certificate_error();
   }
   Credentials credentials{.secret = generate_secret(), .admin_token = generate_secret()};
-  credentials.access.set_certificate_pem(read_pending_text(pem.get()));
-  if (PEM_write_bio_PrivateKey(pem.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) != 1) {
-    return make_certificate_error();
-  }
-  credentials.access.set_private_key_pem(read_pending_text(pem.get()));
+  credentials.access.set_certificate_pem(format_pem(CertificateChain{certificate}));
+  credentials.access.set_private_key_pem(format_pem(key));
   credentials.access.set_admin_token_sha256(hash_token(credentials.admin_token));
   return credentials;
 }

@@ -77,6 +77,16 @@ Users list_users(const wire::ArrayConfig& config, Feature feature) {
       return select_users("volume", config.volumes(), [](const wire::VolumeConfig& volume) {
         return get_host_reservations(volume).unit_reservation.has_value();
       });
+    case Feature::limited_tokens:
+      return select_users("token", config.access().tokens(), [](const wire::TokenConfig& token) {
+        return token.is_provisioner() || token.expiry_unix_time_ms() != 0;
+      });
+    case Feature::imported_certificate:
+      return !config.access().imported_chain_pem().empty() ? Users{"the array"} : Users();
+    case Feature::host_groups:
+      return select_users("host group", config.host_groups(), [](const auto&) { return true; });
+    case Feature::audit_forwarding:
+      return config.has_audit_forwarding() ? Users{"the array"} : Users();
     case Feature::snapshots:
       return select_users("volume", config.volumes(), [](const wire::VolumeConfig& volume) {
         return volume.snapshot_count() > 0 || is_restoring(volume);
@@ -96,6 +106,8 @@ Users list_users(const wire::ArrayConfig& config, Feature feature) {
     case Feature::enclosure_counters:
     case Feature::saved_cache:
     case Feature::encrypted_secrets:
+    case Feature::encrypted_cache:
+    case Feature::audit_records:
       break;
   }
   return {};

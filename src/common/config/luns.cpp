@@ -1,7 +1,6 @@
 #include "common/config/luns.h"
 
 #include <algorithm>
-#include <bitset>
 
 #include "common/base/limits.h"
 #include "common/config/feature_use.h"
@@ -11,8 +10,6 @@
 
 namespace dyad {
 namespace {
-
-using LunSet = std::bitset<max_volume_count>;
 
 constexpr int max_lun_history_count = 2 * max_host_count;
 
@@ -237,6 +234,30 @@ std::map<VolumeId, uint32_t> list_luns(const wire::ArrayConfig& config,
     }
   }
   return luns;
+}
+
+LunUsage::LunUsage(const wire::ArrayConfig& config, const wire::HostConfig& host)
+    : luns_(list_luns(config, host)) {
+  for (const auto& [volume_id, lun] : luns_) {
+    used_luns_.set(lun);
+  }
+  for (const wire::ReleasedLun& release : get_lun_history(config, host.iqn()).released_luns()) {
+    reserved_luns_.set(release.lun());
+    reserved_luns_by_volume_.emplace(release.volume_id(), release.lun());
+  }
+}
+
+std::optional<uint32_t> LunUsage::find_lun(VolumeId volume_id) const {
+  const auto entry = luns_.find(volume_id);
+  return entry != luns_.end() ? std::optional(entry->second) : std::nullopt;
+}
+
+LunSet LunUsage::list_unavailable_luns(VolumeId volume_id) const {
+  LunSet luns = reserved_luns_;
+  for (auto [entry, end] = reserved_luns_by_volume_.equal_range(volume_id); entry != end; ++entry) {
+    luns.reset(entry->second);
+  }
+  return luns | used_luns_;
 }
 
 void assign_luns(const wire::ArrayConfig& config, const std::map<VolumeId, uint32_t>& previous_luns,

@@ -9,9 +9,11 @@
 // Invariant: a mapping's LUN never changes while its host keeps its IQN.
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <vector>
 
+#include "common/base/limits.h"
 #include "common/config/array_config.h"
 
 namespace dyad {
@@ -32,6 +34,24 @@ constexpr uint32_t get_host_visible_lun(uint32_t lun) {
 // Returns the LUN of each volume that `host` maps.
 std::map<VolumeId, uint32_t> list_luns(const wire::ArrayConfig& config,
                                        const wire::HostConfig& host);
+
+using LunSet = std::bitset<max_volume_count>;
+
+// A copy of the LUNs that one host has in use or reserved.
+class LunUsage {
+ public:
+  LunUsage(const wire::ArrayConfig& config, const wire::HostConfig& host);
+
+  std::optional<uint32_t> find_lun(VolumeId volume_id) const;
+  // Returns the LUNs that a new mapping of the volume cannot safely get.
+  LunSet list_unavailable_luns(VolumeId volume_id) const;
+
+ private:
+  std::map<VolumeId, uint32_t> luns_;
+  std::multimap<VolumeId, uint32_t> reserved_luns_by_volume_;
+  LunSet used_luns_;
+  LunSet reserved_luns_;
+};
 
 // Call it after a change of the mappings of `host`. The mappings in `previous_luns` keep their
 // LUNs.

@@ -177,9 +177,8 @@ Status save_enclosure_config(const std::string& path, const EnclosureConfig& con
   return write_file_atomically(path, text, config_file_mode);
 }
 
-StatusOr<std::string> read_secret_file(const std::string& path, size_t min_length) {
-  constexpr size_t max_file_bytes = 4096;
-  ASSIGN_OR_RETURN(const std::string contents, read_file(path, max_file_bytes));
+StatusOr<std::string> read_private_file(const std::string& path, size_t max_bytes) {
+  ASSIGN_OR_RETURN(std::string contents, read_file(path, max_bytes));
   struct stat attributes{};
   if (::stat(path.c_str(), &attributes) != 0) {
     return make_errno_error("cannot stat " + path);
@@ -188,6 +187,12 @@ StatusOr<std::string> read_secret_file(const std::string& path, size_t min_lengt
     return make_input_error("{0} holds a secret but all users can access it: run chmod 600 {0}",
                             path);
   }
+  return contents;
+}
+
+StatusOr<std::string> read_secret_file(const std::string& path, size_t min_length) {
+  constexpr size_t max_file_bytes = 4096;
+  ASSIGN_OR_RETURN(const std::string contents, read_private_file(path, max_file_bytes));
   std::string secret(absl::StripAsciiWhitespace(absl::StripPrefix(contents, "\uFEFF")));
   if (secret.size() < min_length || !std::ranges::all_of(secret, absl::ascii_isgraph)) {
     return make_input_error("{}: expected one word of at least {} printable ASCII characters", path,

@@ -81,4 +81,7 @@ Status save_enclosure_config(const std::string& path, const EnclosureConfig& con
 // access, and contents other than one word of at least `min_length` printable ASCII characters.
 StatusOr<std::string> read_secret_file(const std::string& path, size_t min_length = 16);
 
+// As read_file, but it refuses a file that all users can access.
+StatusOr<std::string> read_private_file(const std::string& path, size_t max_bytes);
+
 }  // namespace dyad

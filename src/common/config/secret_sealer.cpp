@@ -4,11 +4,13 @@
 
 #include "common/base/check.h"
 #include "common/base/crc32.h"
+#include "common/config/access_edits.h"
 #include "common/config/cipher.h"
 #include "common/config/credentials.h"
 #include "common/config/store_config.h"
 #include "common/config/stored_config.h"
 #include "common/format/features.h"
+#include "common/io/cache_encryption.h"
 
 namespace dyad {
 namespace {
@@ -25,6 +27,8 @@ void copy_secrets(const wire::AccessConfig& source, wire::AccessConfig& destinat
   destination.set_certificate_pem(source.certificate_pem());
   destination.set_private_key_pem(source.private_key_pem());
   destination.set_next_private_key_pem(source.next_private_key_pem());
+  destination.set_imported_private_key_pem(source.imported_private_key_pem());
+  destination.set_saved_cache_private_key(source.saved_cache_private_key());
 }
 
 template <typename Transform>
@@ -118,6 +122,12 @@ Status SecretSealer::seal_secrets(wire::ArrayConfig& config, RandomSource fill_r
                       "new sealed secrets would destroy the keys of the volumes: restore the array "
                       "secret that sealed them");
   }
+  if (has_feature(config.format_level(), Feature::encrypted_cache) &&
+      config.access().saved_cache_private_key().empty()) {
+    std::string& key = *config.mutable_access()->mutable_saved_cache_private_key();
+    key.resize(cache_private_key_bytes);
+    fill_random(std::as_writable_bytes(std::span(key)));
+  }
   if (!config.has_sealed_secrets()) {
     return create_data_key(config, fill_random);
   }
@@ -206,6 +216,7 @@ void replace_lost_secrets(wire::ArrayConfig& config, const wire::AccessConfig& a
   config.clear_sealed_secrets();
   copy_secrets(access, *config.mutable_access());
   config.mutable_access()->clear_next_certificate_pem();
+  remove_imported_certificate(*config.mutable_access());
   for (wire::HostConfig& host : *config.mutable_hosts()) {
     copy_secrets(host, host, [](const std::string&) { return generate_host_secret(); });
   }

@@ -21,7 +21,8 @@ class SecretSealer {
   // Converts the stored form to the open form.
   Status open_secrets(wire::ArrayConfig& config);
   // Brings sealed_secrets of the open form in line with its secret fields and its format level.
-  // Without sealed_secrets, it generates a data key.
+  // Without sealed_secrets, it generates a data key. At level 4 it also generates the saved
+  // caches' key, once.
   Status seal_secrets(wire::ArrayConfig& config, RandomSource fill_random);
 
   void check_invariants() const;

@@ -377,6 +377,14 @@ std::vector<std::string> list_volumes_moving_with(const wire::ArrayConfig& confi
   return names;
 }
 
+Status rename_volume(wire::ArrayConfig& config, std::string_view name,
+                     const std::string& new_name) {
+  ASSIGN_OR_RETURN(const int index, find_volume_index(config, name));
+  RETURN_IF_ERROR(check_volume_name_free(config, new_name));
+  config.mutable_volumes(index)->set_name(new_name);
+  return {};
+}
+
 Status set_volume_limits(wire::ArrayConfig& config, std::string_view name,
                          const VolumeLimitChange& change) {
   ASSIGN_OR_RETURN(const int index, find_volume_index(config, name));

@@ -74,6 +74,9 @@ Status allocate_extents(const wire::ArrayConfig& config, uint64_t drive_bytes,
 Status create_volume(wire::ArrayConfig& config, uint64_t drive_bytes, const VolumeSpec& spec,
                      RandomSource fill_random);
 
+// Hosts identify a volume by its UUID, so they notice nothing.
+Status rename_volume(wire::ArrayConfig& config, std::string_view name, const std::string& new_name);
+
 // Grows a volume. `size_bytes` is rounded up to a whole block.
 Status resize_volume(wire::ArrayConfig& config, uint64_t drive_bytes, std::string_view name,
                      uint64_t size_bytes);

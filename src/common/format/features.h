@@ -31,6 +31,12 @@ enum class Feature : uint8_t {
   snapshot_schedules,
   deleted_volumes,
   read_only_clones,
+  encrypted_cache,
+  limited_tokens,
+  imported_certificate,
+  host_groups,
+  audit_records,
+  audit_forwarding,
 };
 
 struct FeatureDefinition {
@@ -63,6 +69,12 @@ constexpr auto feature_definitions = std::to_array<FeatureDefinition>({
     {Feature::snapshot_schedules, 4, "snapshot schedules"},
     {Feature::deleted_volumes, 4, "deleted volumes"},
     {Feature::read_only_clones, 4, "read-only clones"},
+    {Feature::encrypted_cache, 4, "the encrypted saved cache"},
+    {Feature::limited_tokens, 4, "provisioners and tokens that expire"},
+    {Feature::imported_certificate, 4, "an imported certificate"},
+    {Feature::host_groups, 4, "host groups"},
+    {Feature::audit_records, 4, "the long audit log"},
+    {Feature::audit_forwarding, 4, "forwarding of the audit log"},
 });
 
 constexpr uint32_t get_feature_level(Feature feature) {

@@ -1,4 +1,4 @@
 pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing>=2.3)
 
 dyad_add_module(io DEPENDS dyad_base)
-target_link_libraries(dyad_io PRIVATE PkgConfig::liburing)
+target_link_libraries(dyad_io PRIVATE OpenSSL::Crypto PkgConfig::liburing)

@@ -14,7 +14,8 @@ class CacheMedium {
 
   virtual ~CacheMedium() = default;
 
-  // Maps the existing file, page-aligned. Fails with kNotFound if there is none.
+  // Maps the existing file, page-aligned. Fails with kNotFound if there is none. Until
+  // start_use, all but its first page may be encrypted.
   virtual StatusOr<MutableBytes> open() = 0;
 
   // Creates and maps a file of `size_bytes` that holds `prefix` and then zeros, with all its space

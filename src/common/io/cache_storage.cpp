@@ -13,6 +13,7 @@
 #include "common/base/log.h"
 #include "common/base/time.h"
 #include "common/base/units.h"
+#include "common/io/cache_encryption.h"
 #include "common/io/file_erasure.h"
 
 namespace dyad {
@@ -50,17 +51,7 @@ void assign_to_directory_owner(const std::string& path) {
 Status write_durably(const std::string& path, Bytes contents) {
   ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_WRONLY | O_CREAT | O_NOFOLLOW));
   assign_to_directory_owner(path);
-  if (::ftruncate(file.get(), std::ssize(contents)) != 0) {
-    return make_errno_error("cannot resize " + path);
-  }
-  while (!contents.empty()) {
-    const ssize_t byte_count =
-        TEMP_FAILURE_RETRY(::write(file.get(), contents.data(), contents.size()));
-    if (byte_count < 0) {
-      return make_errno_error("cannot write " + path);
-    }
-    contents = contents.subspan(byte_count);
-  }
+  RETURN_IF_ERROR(write_saved_cache(file, path, contents));
   return ::fsync(file.get()) == 0 ? Status() : make_errno_error("cannot sync " + path);
 }
 
@@ -130,7 +121,11 @@ StatusOr<std::unique_ptr<MappedFile>> CacheStorage::create_cache(
     uint64_t size_bytes, Bytes prefix, bool is_live, const std::stop_token& stop_token) const {
   remove_temporary_files();
   reclaim_space(size_bytes, is_live);
-  ASSIGN_OR_RETURN(auto file, build_new_file(size_bytes, prefix, is_live, stop_token));
+  const auto copy_prefix = [&](MutableBytes cache) {
+    std::ranges::copy(prefix, cache.data());
+    return Status();
+  };
+  ASSIGN_OR_RETURN(auto file, build_new_file(size_bytes, copy_prefix, is_live, stop_token));
   RETURN_IF_ERROR(quarantine_cache());
   RETURN_IF_ERROR(publish_new_file());
   RETURN_IF_ERROR(sync_parent_directory(path_));
@@ -166,18 +161,16 @@ void CacheStorage::reclaim_space(uint64_t size_bytes, bool is_live) const {
 }
 
 StatusOr<std::unique_ptr<MappedFile>> CacheStorage::build_new_file(
-    uint64_t size_bytes, Bytes prefix, bool is_live, const std::stop_token& stop_token) const {
+    uint64_t size_bytes, absl::FunctionRef<Status(MutableBytes)> fill_cache, bool is_live,
+    const std::stop_token& stop_token) const {
   // The link precedes the live cache, so that a kill leaves no unreferenced shared memory.
   const std::string path = is_live ? append_random_id(live_path_prefix) : get_new_path();
   if (is_live && ::symlink(path.c_str(), get_new_path().c_str()) != 0) {
     return make_errno_error("cannot create " + get_new_path());
   }
   auto file = MappedFile::create(path, size_bytes, stop_token);
-  Status status = file.status();
-  if (status.ok()) {
-    std::copy_n(prefix.data(), prefix.size(), (*file)->get_bytes().data());
-    status = (*file)->sync();
-  }
+  Status status = file.ok() ? fill_cache((*file)->get_bytes()) : file.status();
+  status = status.ok() ? (*file)->sync() : status;
   if (!status.ok()) {
     remove_cache_file(get_new_path());
     return status;
@@ -192,13 +185,23 @@ Status CacheStorage::publish_new_file() const {
 }
 
 StatusOr<std::unique_ptr<MappedFile>> CacheStorage::load_cache(
-    Bytes contents, const std::stop_token& stop_token) const {
+    Bytes contents, std::string_view private_key, bool is_live,
+    const std::stop_token& stop_token) const {
   remove_temporary_files();
-  ASSIGN_OR_RETURN(auto file,
-                   build_new_file(contents.size(), contents, /*is_live=*/true, stop_token));
+  const bool is_encrypted = is_encrypted_cache(contents);
+  const auto fill_cache = [&](MutableBytes cache) {
+    if (is_encrypted) {
+      return decrypt_cache(contents, private_key, cache, stop_token);
+    }
+    std::ranges::copy(contents, cache.data());
+    return Status();
+  };
+  const uint64_t cache_bytes = contents.size() - (is_encrypted ? encryption_header_bytes : 0);
+  ASSIGN_OR_RETURN(auto file, build_new_file(cache_bytes, fill_cache, is_live, stop_token));
   // The saved copy becomes the reserve, so its blocks can still be overwritten.
   struct stat saved{};
-  if (::lstat(path_.c_str(), &saved) != 0 || !S_ISREG(saved.st_mode) || saved.st_nlink != 1 ||
+  if (!is_live || ::lstat(path_.c_str(), &saved) != 0 || !S_ISREG(saved.st_mode) ||
+      saved.st_nlink != 1 ||
       ::renameat2(AT_FDCWD, get_new_path().c_str(), AT_FDCWD, path_.c_str(), RENAME_EXCHANGE) !=
           0) {
     RETURN_IF_ERROR(publish_new_file());

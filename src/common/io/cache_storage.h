@@ -6,6 +6,8 @@
 // reboot with no save, to nothing.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "common/io/mapped_file.h"
@@ -39,8 +41,10 @@ class CacheStorage {
                                                      bool is_live,
                                                      const std::stop_token& stop_token) const;
 
-  // Replaces the cache by a live one with `contents`. Call prepare_live_cache before it changes.
-  StatusOr<std::unique_ptr<MappedFile>> load_cache(Bytes contents,
+  // Replaces the cache by one with `contents`, which it decrypts if necessary. Call
+  // prepare_live_cache before it changes.
+  StatusOr<std::unique_ptr<MappedFile>> load_cache(Bytes contents, std::string_view private_key,
+                                                   bool is_live,
                                                    const std::stop_token& stop_token) const;
   // Makes the removal of the saved copy durable.
   Status prepare_live_cache() const;
@@ -51,7 +55,7 @@ class CacheStorage {
   // Links the cache's path to `live_path` again, and quarantines a file that has displaced the
   // link.
   Status restore_live_link(const std::string& live_path) const;
-  // Durably replaces the cache by a regular file with `contents`.
+  // Durably replaces the cache by a regular file with `contents`. See write_saved_cache.
   Status save_cache(Bytes contents) const;
   // As save_cache, but it quarantines the cache that it replaces.
   Status restore_cache(Bytes contents) const;
@@ -67,9 +71,9 @@ class CacheStorage {
 
  private:
   std::string get_new_path() const { return path_ + ".new"; }
-  StatusOr<std::unique_ptr<MappedFile>> build_new_file(uint64_t size_bytes, Bytes prefix,
-                                                       bool is_live,
-                                                       const std::stop_token& stop_token) const;
+  StatusOr<std::unique_ptr<MappedFile>> build_new_file(
+      uint64_t size_bytes, absl::FunctionRef<Status(MutableBytes)> fill_cache, bool is_live,
+      const std::stop_token& stop_token) const;
   Status publish_new_file() const;
   void remove_temporary_files() const;
   void reclaim_space(uint64_t size_bytes, bool is_live) const;

@@ -65,6 +65,14 @@ class Medium final : public MappedCacheMedium {
     const bool prefers_live_cache = is_enabled && !is_directory_in_memory_;
     return prefers_live_cache_.exchange(prefers_live_cache) != prefers_live_cache;
   }
+  void set_encryption(const std::string& private_key, bool is_enabled) override {
+    private_key_ = private_key;
+    std::string saving_key = is_enabled ? private_key : "";
+    if (saving_key != saving_key_) {
+      saving_key_ = std::move(saving_key);
+      store_public_key();
+    }
+  }
   bool is_live() const override {
     return !is_directory_in_memory_ && file_ && file_->is_in_memory();
   }
@@ -74,7 +82,7 @@ class Medium final : public MappedCacheMedium {
     if (file_ == nullptr) {
       ASSIGN_OR_RETURN(file_, storage_.open_cache());
     }
-    return file_->get_bytes();
+    return skip_encryption_header(file_->get_bytes());
   }
 
   void create(uint64_t size_bytes, std::string prefix, MappingCallback on_created) override {
@@ -91,9 +99,10 @@ class Medium final : public MappedCacheMedium {
   void start_use(MappingCallback on_mapped) override {
     CHECK(file_ != nullptr);
     replace_mapping(
-        [this, file = std::move(file_)](const std::stop_token& stop_token) mutable {
-          return prefers_live_cache_ ? move_to_memory(std::move(file), stop_token)
-                                     : move_to_directory(std::move(file));
+        [this, file = std::move(file_),
+         private_key = private_key_](const std::stop_token& stop_token) mutable {
+          return prefers_live_cache_ ? move_to_memory(std::move(file), private_key, stop_token)
+                                     : move_to_directory(std::move(file), private_key, stop_token);
         },
         std::move(on_mapped));
   }
@@ -119,6 +128,7 @@ class Medium final : public MappedCacheMedium {
 
   Status save_cache() override {
     mapping_thread_ = {};
+    store_public_key();  // The stored one may be damaged.
     if (file_->is_displaced_from(storage_.get_path())) {
       RETURN_IF_ERROR(storage_.restore_directory());
       if (live_path_.empty() || file_->is_displaced_from(live_path_)) {
@@ -131,11 +141,18 @@ class Medium final : public MappedCacheMedium {
   }
 
  private:
+  void store_public_key() {
+    if (is_in_use_ && saving_key_) {
+      set_cache_public_key(file_->get_bytes(), *saving_key_);
+    }
+  }
+
   // Runs `map_file` on mapping_thread_, and adopts its result on the reactor.
   void replace_mapping(Callback<FileResult(const std::stop_token&)> map_file,
                        MappingCallback on_mapped) {
     CHECK(on_mapped_ == nullptr);
     on_mapped_ = std::move(on_mapped);
+    is_in_use_ = false;
     mapping_thread_ = {};  // It may still be watching the old file.
     mapping_thread_ = std::jthread(
         [this, map_file = std::move(map_file)](const std::stop_token& stop_token) mutable {
@@ -155,6 +172,8 @@ class Medium final : public MappedCacheMedium {
       return;
     }
     file_ = *std::move(file);
+    is_in_use_ = true;
+    store_public_key();
     mapping_thread_ = std::jthread([this, &mapped = *file_](const std::stop_token& stop_token) {
       mapped.populate(stop_token);
       watch_file(mapped, stop_token);
@@ -184,12 +203,17 @@ class Medium final : public MappedCacheMedium {
     return storage_.create_cache(size_bytes, prefix, /*is_live=*/false, stop_token);
   }
 
-  FileResult move_to_memory(std::unique_ptr<MappedFile> file, const std::stop_token& stop_token) {
+  FileResult move_to_memory(std::unique_ptr<MappedFile> file, const std::string& private_key,
+                            const std::stop_token& stop_token) {
     if (!storage_.is_live()) {
-      FileResult live_file = storage_.load_cache(file->get_bytes(), stop_token);
+      FileResult live_file =
+          storage_.load_cache(file->get_bytes(), private_key, /*is_live=*/true, stop_token);
+      if (absl::IsDataLoss(live_file.status()) || absl::IsCancelled(live_file.status())) {
+        return live_file;
+      }
       if (!live_file.ok()) {
         report_missing_live_cache(live_file.status());
-        return file;
+        return decrypt_in_directory(std::move(file), private_key, stop_token);
       }
       file = *std::move(live_file);
       log_info("loaded the cache into shared memory");
@@ -198,16 +222,29 @@ class Medium final : public MappedCacheMedium {
     return file;
   }
 
-  FileResult move_to_directory(std::unique_ptr<MappedFile> file) {
-    if (!storage_.is_live()) {
-      return file;
+  FileResult move_to_directory(std::unique_ptr<MappedFile> file, const std::string& private_key,
+                               const std::stop_token& stop_token) {
+    if (storage_.is_live()) {
+      RETURN_IF_ERROR(storage_.save_cache(file->get_bytes()));
+      ASSIGN_OR_RETURN(file, storage_.open_cache());
     }
-    RETURN_IF_ERROR(storage_.save_cache(file->get_bytes()));
-    return storage_.open_cache();
+    return decrypt_in_directory(std::move(file), private_key, stop_token);
+  }
+
+  FileResult decrypt_in_directory(std::unique_ptr<MappedFile> file, const std::string& private_key,
+                                  const std::stop_token& stop_token) {
+    if (is_encrypted_cache(file->get_bytes())) {
+      ASSIGN_OR_RETURN(
+          file, storage_.load_cache(file->get_bytes(), private_key, /*is_live=*/false, stop_token));
+      RETURN_IF_ERROR(storage_.prepare_live_cache());
+    }
+    return file;
   }
 
   Status prepare_save(const MappedFile& file) const {
-    return live_path_.empty() ? Status() : storage_.reserve_space(file.get_bytes().size());
+    return live_path_.empty()
+               ? Status()
+               : storage_.reserve_space(file.get_bytes().size() + encryption_header_bytes);
   }
 
   // A battery only gives an orderly stop the time to save the cache.
@@ -225,8 +262,10 @@ class Medium final : public MappedCacheMedium {
 
   void report_missing_live_cache(const Status& cause) {
     lacks_live_cache_ = true;
-    log_warning("the cache stays on its disk, where it is slow and a power loss destroys it: {}",
-                get_message(cause));
+    log_warning(
+        "the cache stays on its disk, where it is slow and not encrypted, and a power loss "
+        "destroys it: {}",
+        get_message(cause));
   }
 
   void watch_file(const MappedFile& file, const std::stop_token& stop_token) {
@@ -266,7 +305,10 @@ class Medium final : public MappedCacheMedium {
   std::string live_path_;
   bool lacks_live_cache_ = false;
   const std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
+  std::string private_key_;
+  std::optional<std::string> saving_key_;  // private_key_, or empty if saves are not encrypted.
   std::unique_ptr<MappedFile> file_;
+  bool is_in_use_ = false;  // file_ is the result of create or start_use, and so not encrypted.
   MappingCallback on_mapped_;
   std::jthread mapping_thread_;  // Populates and watches file_, or maps its successor.
   std::vector<std::jthread> removal_threads_;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "common/io/cache_encryption.h"
 #include "common/io/cache_medium.h"
 #include "common/io/cache_storage.h"
 #include "common/io/reactor.h"
@@ -18,6 +19,9 @@ class MappedCacheMedium : public CacheMedium {
   // already. If there is no room, they map the file on the disk, and trust no battery for it.
   // Returns whether the setting has changed.
   virtual bool set_live_cache_enabled(bool is_enabled) = 0;
+  // Sets the key that decrypts a saved cache, and whether later saves are encrypted, also by
+  // another process. Until the first call, a cache keeps the setting that it has.
+  virtual void set_encryption(const std::string& private_key, bool is_enabled) = 0;
   // Returns whether the cache in use is a live one.
   virtual bool is_live() const = 0;
 

@@ -19,6 +19,10 @@ constexpr const char* request_id_header = "Idempotency-Key";
 // reaches the enclosure.
 constexpr const char* generation_header = "Dyad-Generation";
 
+// A TLS client that sends this server name gets the built-in certificate, even if the operator has
+// imported another.
+constexpr const char* built_in_server_name = "built-in.dyad.invalid";
+
 // Returns how long after accepting its connection the server abandons a request.
 constexpr Duration get_request_timeout(uint64_t body_bytes) {
   return 5s + std::chrono::seconds(body_bytes / mib);

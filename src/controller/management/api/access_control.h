@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/config/access_edits.h"
 #include "controller/control_plane/control_plane.h"
 #include "controller/management/api/https_server.h"
 
@@ -22,20 +23,19 @@ class AccessControl {
   std::shared_ptr<const wire::ArrayConfig> config_;
 
   std::mutex tls_mutex_;
-  std::string certificate_pem_;
+  std::string certificate_pems_;  // The built-in certificate and the imported chain.
   TlsContext tls_context_;
 };
 
 // Returns the SHA-256 of the request's token, or an empty string if it has none.
 std::string hash_request_token(const Request& request);
-// Returns the token whose SHA-256 is `hash`, or fails with kUnauthenticated.
+// Returns the token whose SHA-256 is `hash`. Fails with kUnauthenticated if there is none, or if it
+// has expired.
 StatusOr<wire::TokenConfig> find_token(const wire::AccessConfig& access, std::string_view hash);
 
-// Fails if `token` is read-only and the request is a change.
-Status authorize_request(const Request& request, const wire::TokenConfig& token);
-
+// Replies spell out the role "admin".
 inline std::string_view get_role_name(const wire::TokenConfig& token) {
-  return token.read_only() ? "read-only" : "administrator";
+  return get_role(token) == Role::admin ? "administrator" : to_string(get_role(token));
 }
 
 }  // namespace dyad::api

@@ -260,6 +260,7 @@ Json describe_host(const ArrayView& view, const wire::HostConfig& host) {
   }
   Json document = summarize_host(view, host);
   document["luns"] = std::move(lun_by_name);
+  document["group"] = host.group();
   document["skips_relogin_delay"] = host.skips_relogin_delay();
   document["volumes"] = std::move(volume_names);
   document["read_only_volumes"] = std::move(read_only_names);

@@ -187,7 +187,8 @@ void HttpsServer::serve_connections() {
   ::pthread_setname_np(::pthread_self(), "api");
   const Handler handler = std::bind_front(&HttpsServer::run_handler, this);
   while (std::unique_ptr<TcpSocket> socket = wait_for_connection()) {
-    TlsConnection connection(*get_tls_context_(), std::move(socket), signals_,
+    const TlsContext tls_context = get_tls_context_();
+    TlsConnection connection(*tls_context, std::move(socket), signals_,
                              std::chrono::steady_clock::now() + get_request_timeout(0));
     Exchange(connection, handler).serve_request();
     ++signals_.idle_thread_count;

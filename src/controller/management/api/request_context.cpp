@@ -7,10 +7,12 @@
 #include "common/config/access_edits.h"
 #include "common/config/array_config.h"
 #include "common/config/credentials.h"
+#include "common/config/host_group_edits.h"
 #include "common/config/luns.h"
 #include "controller/management/api/access_control.h"
 #include "controller/management/api/health.h"
 #include "controller/management/api/host_guard.h"
+#include "controller/management/api/roles.h"
 
 namespace dyad::api {
 namespace {
@@ -35,8 +37,10 @@ ArrayMutation guard_mutation(ArrayMutation mutation, std::optional<uint64_t> req
       return make_error(StatusCode::kUnavailable, "the request timed out before it was applied");
     }
     // The compare-and-swap orders this change with the token's revocation.
-    RETURN_IF_ERROR(find_token(config.access(), token_hash).status());
+    ASSIGN_OR_RETURN(const wire::TokenConfig token, find_token(config.access(), token_hash));
     RETURN_IF_ERROR(mutation(view, config, records));
+    RETURN_IF_ERROR(reconcile_host_groups(config));
+    RETURN_IF_ERROR(check_mapping_changes(token, *view.config, config));
     append_audit_entry(config, audit_entry);
     if (request_id) {
       record_request(config, *request_id);
@@ -60,6 +64,10 @@ StatusOr<RequestFields> RequestContext::read_fields(FieldNames known_names) {
   ASSIGN_OR_RETURN(RequestFields fields,
                    RequestFields::parse(request_.parameters, body_, known_names));
   field_text_ = fields.format_public_fields();
+  // It overrides the checks that keep a change from harming data or hosts.
+  if (fields.get_value<bool>("force", false).value_or(false)) {
+    RETURN_IF_ERROR(check_role(token_, Role::admin, "--force"));
+  }
   return fields;
 }
 
@@ -95,7 +103,8 @@ StatusOr<std::shared_ptr<const wire::ArrayConfig>> RequestContext::get_confirmed
 
 Status RequestContext::confirm_token() {
   ASSIGN_OR_RETURN(const auto config, get_confirmed_config());
-  return find_token(config->access(), token_.sha256()).status();
+  ASSIGN_OR_RETURN(token_, find_token(config->access(), token_.sha256()));
+  return {};
 }
 
 StatusOr<ArrayView> RequestContext::get_view() {
@@ -126,7 +135,7 @@ Status RequestContext::update_array(ArrayMutation mutation) {
 
 Status RequestContext::update_versions(VersionUpdate update) {
   wire::AuditEntry audit_entry;
-  audit_entry.set_unix_time_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  audit_entry.set_unix_time_ms(get_unix_time_ms());
   audit_entry.set_token_name(token_.name());
   audit_entry.set_client_address(request_.peer.host);
   audit_entry.set_request(describe_request());
@@ -145,6 +154,13 @@ Status RequestContext::update_versions(VersionUpdate update) {
       });
   is_change_applied_ = status.ok();
   return status;
+}
+
+Status RequestContext::update_access(Callback<Status(wire::AccessConfig&)> edit_access) {
+  return update_config([edit_access = std::move(edit_access)](const ArrayView& /*view*/,
+                                                              wire::ArrayConfig& config) mutable {
+    return edit_access(*config.mutable_access());
+  });
 }
 
 Status RequestContext::update_host_access(const RequestFields& fields, ConfigMutation mutation) {

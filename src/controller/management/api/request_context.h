@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/base/units.h"
 #include "common/protocol/management.h"
 #include "controller/control_plane/control_plane.h"
 #include "controller/management/api/control_bridge.h"
@@ -37,6 +38,8 @@ class RequestContext {
 
   const Request& get_request() const { return request_; }
   StatusOr<RequestFields> read_fields(FieldNames known_names);
+  // Replaces the fields in describe_request.
+  void set_audit_fields(std::string text) { field_text_ = std::move(text); }
   // Stands for the contents of an upload in update_config.
   void set_upload_id(std::string upload_id);
   std::unique_lock<std::mutex> try_lock_upload() {
@@ -62,6 +65,7 @@ class RequestContext {
   Status update_config(ConfigMutation mutation) {
     return update_array(to_array_mutation(std::move(mutation)));
   }
+  Status update_access(Callback<Status(wire::AccessConfig&)> edit_access);
   // As update_config. Without the field "force", `mutation` must neither affect a connected host,
   // nor reuse a LUN or an NSID for which a host may have queued writes.
   Status update_host_access(const RequestFields& fields, ConfigMutation mutation);

@@ -11,9 +11,20 @@ constexpr auto index_routes = std::to_array<Route>({{"GET", "/v1/routes", handle
 
 std::vector<std::span<const Route>> list_route_tables() {
   return {
-      index_routes,           get_array_routes(),   get_drive_routes(),    get_volume_routes(),
-      get_host_routes(),      get_access_routes(),  get_console_routes(),  get_maintenance_routes(),
-      get_telemetry_routes(), get_upgrade_routes(), get_deletion_routes(), get_snapshot_routes(),
+      index_routes,
+      get_array_routes(),
+      get_drive_routes(),
+      get_volume_routes(),
+      get_host_routes(),
+      get_access_routes(),
+      get_console_routes(),
+      get_maintenance_routes(),
+      get_telemetry_routes(),
+      get_upgrade_routes(),
+      get_deletion_routes(),
+      get_host_group_routes(),
+      get_certificate_routes(),
+      get_snapshot_routes(),
   };
 }
 

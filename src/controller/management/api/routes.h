@@ -7,7 +7,7 @@
 
 namespace dyad::api {
 
-// docs/openapi.yaml describes every route. A read-only token may use exactly the GET routes.
+// docs/openapi.yaml describes every route. roles.cpp decides which tokens may use it.
 struct Route {
   std::string_view method;
   // "*" matches one path segment, which the handler receives as `name`.
@@ -27,13 +27,15 @@ std::optional<RouteMatch> find_route(const Request& request);
 
 // The tables that find_route searches.
 std::span<const Route> get_array_routes();
-std::span<const Route> get_drive_routes();        // Status and controllers.
-std::span<const Route> get_access_routes();       // Tokens, certificates and the audit log.
+std::span<const Route> get_drive_routes();   // Status and controllers.
+std::span<const Route> get_access_routes();  // Tokens and the audit log.
+std::span<const Route> get_certificate_routes();
 std::span<const Route> get_maintenance_routes();  // Shutdown and volume recovery.
 std::span<const Route> get_volume_routes();
 std::span<const Route> get_deletion_routes();
 std::span<const Route> get_snapshot_routes();
 std::span<const Route> get_host_routes();
+std::span<const Route> get_host_group_routes();
 std::span<const Route> get_console_routes();
 std::span<const Route> get_telemetry_routes();
 std::span<const Route> get_upgrade_routes();

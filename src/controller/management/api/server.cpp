@@ -8,6 +8,7 @@
 #include "common/config/array_config.h"
 #include "controller/management/api/access_control.h"
 #include "controller/management/api/console_routes.h"
+#include "controller/management/api/roles.h"
 #include "controller/management/api/routes.h"
 
 namespace dyad::api {
@@ -35,9 +36,12 @@ StatusOr<Response> dispatch_request(RequestContext& context,
   if (!match || !match->route->is_public) {
     RETURN_IF_ERROR(context.confirm_token());
   }
-  RETURN_IF_ERROR(authorize_request(request, context.get_token()));
   if (!match) {
     return make_error(StatusCode::kNotFound, "no route for {} {}", request.method, request.path);
+  }
+  if (const Route& route = *match->route; !route.is_public) {
+    RETURN_IF_ERROR(check_role(
+        context.get_token(), get_required_role(route.method, route.path_pattern), "this request"));
   }
   if (match->route->handle_raw != nullptr) {
     return match->route->handle_raw(context, match->name);

@@ -1,12 +1,14 @@
 #include "controller/management/api/tls_connection.h"
 
 #include <openssl/err.h>
-#include <openssl/pem.h>
 #include <openssl/ssl.h>
 #include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
+
+#include "common/config/certificates.h"
+#include "common/protocol/management.h"
 
 namespace dyad::api {
 namespace {
@@ -15,25 +17,52 @@ constexpr Duration max_stall_duration = 200ms;
 constexpr Duration stall_allowance_per_byte = 1us;
 constexpr Duration stall_check_interval = 20ms;
 
-std::unique_ptr<BIO, decltype(&BIO_free)> open_text(const std::string& text) {
-  return {BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free};
+int select_certificate(SSL* ssl, int* /*alert*/, void* built_in_context) {
+  const char* name = SSL_get_servername(ssl, TLSEXT_NAMETYPE_host_name);
+  if (name != nullptr && std::string_view(name) == built_in_server_name) {
+    SSL_set_SSL_CTX(ssl, static_cast<SSL_CTX*>(built_in_context));
+  }
+  return SSL_TLSEXT_ERR_OK;
 }
 
 }  // namespace
 
-StatusOr<TlsContext> create_tls_context(const std::string& certificate_pem,
-                                        const std::string& private_key_pem) {
-  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
-      PEM_read_bio_X509(open_text(certificate_pem).get(), nullptr, nullptr, nullptr), X509_free);
-  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
-      PEM_read_bio_PrivateKey(open_text(private_key_pem).get(), nullptr, nullptr, nullptr),
-      EVP_PKEY_free);
-  TlsContext context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
-  if (!certificate || !key || !context ||
-      SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) != 1 ||
-      SSL_CTX_use_cert_and_key(context.get(), certificate.get(), key.get(), nullptr, 1) != 1) {
+std::string take_tls_error() {
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+  ERR_clear_error();
+  return reason != nullptr ? reason : "the connection ended";
+}
+
+Status use_certificate(SSL_CTX& context, const std::string& chain_pem,
+                       const std::string& private_key_pem) {
+  const StatusOr<CertificateChain> chain = parse_certificates(chain_pem);
+  const StatusOr<PrivateKey> key = parse_private_key(private_key_pem);
+  if (!chain.ok() || !key.ok()) {
     return make_input_error("the configuration has no valid TLS certificate with a matching key");
   }
+  const auto add_issuer = [&](const Certificate& issuer) {
+    return SSL_CTX_add1_chain_cert(&context, issuer.get()) == 1;
+  };
+  if (SSL_CTX_use_cert_and_key(&context, chain->front().get(), key->get(), nullptr, 1) != 1 ||
+      !std::all_of(chain->begin() + 1, chain->end(), add_issuer)) {
+    return make_input_error("TLS cannot use the certificate: {}", take_tls_error());
+  }
+  return {};
+}
+
+TlsContext combine_tls_contexts(const TlsContext& imported, const TlsContext& built_in) {
+  SSL_CTX_set_tlsext_servername_callback(imported.get(), select_certificate);
+  SSL_CTX_set_tlsext_servername_arg(imported.get(), built_in.get());
+  return {std::make_shared<std::pair<TlsContext, TlsContext>>(imported, built_in), imported.get()};
+}
+
+StatusOr<TlsContext> create_tls_context(const std::string& certificate_pem,
+                                        const std::string& private_key_pem) {
+  TlsContext context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  if (!context || SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) != 1) {
+    return make_error(StatusCode::kInternal, "cannot set up TLS: {}", take_tls_error());
+  }
+  RETURN_IF_ERROR(use_certificate(*context, certificate_pem, private_key_pem));
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context.get(), 0);
   return context;

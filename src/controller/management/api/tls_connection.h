@@ -15,6 +15,13 @@ using TlsContext = std::shared_ptr<SSL_CTX>;
 
 StatusOr<TlsContext> create_tls_context(const std::string& certificate_pem,
                                         const std::string& private_key_pem);
+// Returns `imported`, changed to defer to `built_in` for a client that sends built_in_server_name.
+// The result must outlive its connections' handshakes.
+TlsContext combine_tls_contexts(const TlsContext& imported, const TlsContext& built_in);
+Status use_certificate(SSL_CTX& context, const std::string& chain_pem,
+                       const std::string& private_key_pem);
+// Describes and clears this thread's OpenSSL error.
+std::string take_tls_error();
 
 // Waits for poll(2) `events`. Returns false at `deadline`, or if `stop_descriptor` is readable.
 bool wait_for_events(int descriptor, int16_t events, int stop_descriptor, TimePoint deadline);

@@ -56,6 +56,15 @@ StatusOr<Json> handle_resize_volume(RequestContext& context, const std::string& 
   return handle_get_volume(context, name);
 }
 
+StatusOr<Json> handle_rename_volume(RequestContext& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"name"}));
+  ASSIGN_OR_RETURN(const std::string new_name, fields.get_value<std::string>("name"));
+  RETURN_IF_ERROR(context.update_config([=](const ArrayView&, wire::ArrayConfig& config) {
+    return rename_volume(config, name, new_name);
+  }));
+  return handle_get_volume(context, new_name);
+}
+
 StatusOr<Json> handle_move_volume(RequestContext& context, const std::string& name) {
   ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"owner"}));
   ASSIGN_OR_RETURN(const std::string owner, fields.get_value<std::string>("owner"));
@@ -147,6 +156,7 @@ constexpr auto volume_routes = std::to_array<Route>({
     {"POST", "/v1/volumes", handle_create_volume},
     {"GET", "/v1/volumes/*", handle_get_volume},
     {"POST", "/v1/volumes/*/resize", handle_resize_volume},
+    {"POST", "/v1/volumes/*/rename", handle_rename_volume},
     {"POST", "/v1/volumes/*/move", handle_move_volume},
     {"POST", "/v1/volumes/*/limits", handle_limit_volume},
     {"GET", "/v1/volumes/*/reservations", handle_get_reservations},

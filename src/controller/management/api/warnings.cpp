@@ -140,6 +140,17 @@ void check_clocks(const ArrayView& view, upgrade::Obstacles& warnings) {
   }
 }
 
+void check_certificate_expiry(const wire::AccessConfig& access, upgrade::Obstacles& warnings) {
+  constexpr Duration notice_period = 14 * 24h;
+  const int64_t expiry_ms = access.imported_expiry_unix_time_ms();
+  if (expiry_ms != 0 && expiry_ms < get_unix_time_ms() + notice_period / 1ms) {
+    warnings.push_back({"certificate_expiring",
+                        fmt::format("The imported certificate is valid only until {}.",
+                                    format_unix_time(expiry_ms)),
+                        "Renew it, and run 'dyad certificate import'."});
+  }
+}
+
 }  // namespace
 
 upgrade::Obstacles find_warnings(const ArrayView& view) {
@@ -178,6 +189,7 @@ upgrade::Obstacles find_warnings(const ArrayView& view) {
                           "Connect the paths that 'dyad host paths' shows as disconnected."});
     }
   }
+  check_certificate_expiry(view.config->access(), warnings);
   return warnings;
 }
 

@@ -184,6 +184,28 @@ class LiveCacheTest : public MappedCacheMediumTest {
   }
 };
 
+TEST_F(LiveCacheTest, EncryptedSaveLoadsIntoMemoryAndOntoTheDisk) {
+  const std::string key(cache_private_key_bytes, 'k');
+  const std::string host_data = "cardholder data";
+  medium_->set_encryption(key, /*is_enabled=*/true);
+  ASSERT_OK(create_file(mib, std::string(4 * kib, '\0') + host_data).status());
+  for (const bool is_live : {true, false}) {
+    restart_with_live_cache();  // It saves without the private key.
+    ASSERT_OK(medium_->open().status());
+    ASSERT_OK(medium_->save_cache());
+    EXPECT_EQ(read_file(path_, 2 * mib)->find(host_data), std::string::npos);
+
+    restart_with_live_cache();
+    EXPECT_TRUE(absl::IsDataLoss(use_existing_file().status()));
+    medium_->set_live_cache_enabled(is_live);
+    medium_->set_encryption(key, /*is_enabled=*/true);
+    const Bytes cache = use_existing_file().value();
+    EXPECT_EQ(cache.size(), mib);
+    EXPECT_TRUE(view_text(cache.subspan(4 * kib)).starts_with(host_data));
+    EXPECT_EQ(medium_->is_live(), is_live);
+  }
+}
+
 TEST_F(LiveCacheTest, SurvivesAKillButNotARebootDespiteTheBattery) {
   ASSERT_OK(create_file(4, "live"));
   EXPECT_TRUE(is_on_tmpfs(open_file(path_, O_RDONLY).value()));

@@ -64,7 +64,7 @@ function renderSession() {
   setContent("figures", panels.createFigures(status));
   setContent("controllers", status.controllers.map(createController));
   setContent("charts", createCharts(samples, events));
-  renderUpgrade(status.upgrade, role === "read-only");
+  renderUpgrade(status.upgrade, role === "read-only" || role === "provisioner");
   setContent("events", panels.createEventTable(events));
   setContent("volumes", panels.createVolumeTable(status.volumes.filter(matchesFilter)));
   const hosts = status.hosts.filter(matchesFilter);
