@@ -113,8 +113,8 @@ Task<Status> Controller::start_data_path(wire::ArrayConfig config) {
            to_milliseconds(reactor.get_time() - scan_time));
 
   if (const uint32_t threshold_percent = options_.tuning.balance_threshold_percent;
-      options_.list_busy_times && threshold_percent < 100) {
-    connection_balancer_ = std::make_unique<ConnectionBalancer>(reactor, options_.list_busy_times,
+      options_.list_demand_times && threshold_percent < 100) {
+    connection_balancer_ = std::make_unique<ConnectionBalancer>(reactor, options_.list_demand_times,
                                                                 threshold_percent / 100.0);
     partition_balancer_ =
         std::make_unique<PartitionBalancer>(reactor, *coordinator_, threshold_percent);

@@ -45,8 +45,8 @@ struct ControllerOptions {
 
   Reactor* control_reactor = nullptr;
   std::vector<Reactor*> io_reactors;
-  // See EventLoopGroup::list_busy_times. Without it, nothing moves because of load.
-  std::function<std::vector<Duration>()> list_busy_times;
+  // See EventLoopGroup::list_demand_times. Without it, nothing moves because of load.
+  std::function<std::vector<Duration>()> list_demand_times;
   CacheMedium* cache_medium = nullptr;
 
   // Optional, for telemetry. The front ends use the service that wrap_volumes returns.

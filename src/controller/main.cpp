@@ -253,7 +253,7 @@ Status run_controller(const std::string& config_path,
 
   options.control_reactor = &listen_retrier;
   options.io_reactors = io_loops->get_reactors();
-  options.list_busy_times = [&] { return io_loops->list_busy_times(); };
+  options.list_demand_times = [&] { return io_loops->list_demand_times(); };
   options.cache_medium = medium.get();
   options.has_battery = config.cache_battery_backed;
   options.failover_observer = &failover_observers;

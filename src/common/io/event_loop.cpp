@@ -122,6 +122,27 @@ class SpinPolicy {
   std::optional<TimePoint> spin_start_time_;  // Of the current iteration.
 };
 
+// Sums the iterations that follow each other without a sleep, each weighted with its length.
+class BacklogMeter {
+ public:
+  void record_poll(TimePoint poll_time, bool could_sleep) {
+    const Duration length = poll_time - std::exchange(last_poll_time_, poll_time);
+    if (!could_sleep) {
+      const double weight = std::min(1.0, std::chrono::duration<double>(length) / full_length);
+      total_.store(get_total() + std::chrono::duration_cast<Duration>(weight * length),
+                   std::memory_order_relaxed);
+    }
+  }
+
+  Duration get_total() const { return total_.load(std::memory_order_relaxed); }
+
+ private:
+  static constexpr Duration full_length = 1ms;
+
+  std::atomic<Duration> total_{};
+  TimePoint last_poll_time_ = std::chrono::steady_clock::now();
+};
+
 class PollingLoop;
 thread_local PollingLoop* running_loop = nullptr;
 
@@ -159,6 +180,7 @@ class PollingLoop final : public EventLoop {
 
   IoBackend get_backend() const override { return backend_; }
   Duration get_spin_time() const override { return spin_policy_.get_spin_time(); }
+  Duration get_backlog_time() const override { return backlog_meter_.get_total(); }
   TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
 
   void fill_random(MutableBytes output) override {
@@ -232,8 +254,10 @@ class PollingLoop final : public EventLoop {
   }
 
   void run_iteration() {
-    context_.poller->poll(prepare_to_sleep());
+    const Duration timeout = prepare_to_sleep();
+    context_.poller->poll(timeout);
     const TimePoint poll_time = get_time();
+    backlog_meter_.record_poll(poll_time, /*could_sleep=*/timeout > 0ns);
     const bool has_jobs = inbox_.move_jobs_to(jobs_);
     if (context_.poller->dispatch() || has_jobs) {
       spin_policy_.record_activity(poll_time);
@@ -309,6 +333,7 @@ class PollingLoop final : public EventLoop {
   JobQueue jobs_;
   std::vector<OutgoingBatch> outgoing_batches_;
   SpinPolicy spin_policy_;
+  BacklogMeter backlog_meter_;
   bool has_flushed_ = false;
   std::thread::id thread_id_;
 

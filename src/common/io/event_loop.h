@@ -49,6 +49,9 @@ class EventLoop : public Reactor {
   virtual IoBackend get_backend() const = 0;
   // Returns the total time for which the loop has polled while idle. It is safe in any thread.
   virtual Duration get_spin_time() const = 0;
+  // Returns the total time of long iterations. One of 1 ms or more counts fully, and a shorter one
+  // in proportion to its length. It is safe in any thread.
+  virtual Duration get_backlog_time() const = 0;
 };
 
 // While its mean idle period is shorter than `max_spin`, the loop polls instead of sleeping. That
@@ -78,6 +81,9 @@ class EventLoopGroup {
   std::vector<Duration> list_busy_times();
   // Returns their mean.
   Duration get_busy_time();
+  // Returns each thread's busy time plus half of its backlog time. A loop's batches grow with its
+  // load, so it is always busy long before it is saturated. Only its backlog then shows the load.
+  std::vector<Duration> list_demand_times();
 
  private:
   explicit EventLoopGroup(std::string name) : name_(std::move(name)) {}

@@ -69,6 +69,14 @@ std::vector<Duration> EventLoopGroup::list_busy_times() {
   return busy_times;
 }
 
+std::vector<Duration> EventLoopGroup::list_demand_times() {
+  std::vector<Duration> demand_times = list_busy_times();
+  for (size_t index = 0; index < demand_times.size(); ++index) {
+    demand_times[index] += loops_[index]->get_backlog_time() / 2;
+  }
+  return demand_times;
+}
+
 Duration EventLoopGroup::get_busy_time() {
   const std::vector<Duration> busy_times = list_busy_times();
   return std::accumulate(busy_times.begin(), busy_times.end(), Duration()) / std::ssize(loops_);

@@ -5,15 +5,15 @@
 namespace dyad::sim {
 namespace {
 
-// Returns a ControllerOptions::list_busy_times in which one reactor at a time is always busy.
+// Returns a ControllerOptions::list_demand_times in which one reactor at a time is always busy.
 std::function<std::vector<Duration>()> make_rotating_load(Process& process) {
   static constexpr Duration rotation_interval = 300ms;
   return [&reactor = process.get_reactor(0), last_time = process.get_reactor(0).get_time(),
-          busy_times = std::vector<Duration>(process.get_worker_reactors().size())]() mutable {
+          demand_times = std::vector<Duration>(process.get_worker_reactors().size())]() mutable {
     const TimePoint now = reactor.get_time();
-    busy_times[now.time_since_epoch() / rotation_interval % busy_times.size()] +=
+    demand_times[now.time_since_epoch() / rotation_interval % demand_times.size()] +=
         now - std::exchange(last_time, now);
-    return busy_times;
+    return demand_times;
   };
 }
 
@@ -161,7 +161,7 @@ void ControllerNode::construct_firmware() {
       .has_battery = options_.battery_backed,
       .control_reactor = &reactor,
       .io_reactors = process.get_worker_reactors(),
-      .list_busy_times = options_.moves_connections ? make_rotating_load(process) : nullptr,
+      .list_demand_times = options_.moves_connections ? make_rotating_load(process) : nullptr,
       .cache_medium = &medium,
       .get_unix_time =
           [time = options_.unix_time] {

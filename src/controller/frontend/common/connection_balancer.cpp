@@ -5,6 +5,8 @@
 namespace dyad {
 namespace {
 
+constexpr double max_load = 1.5;  // See EventLoopGroup::list_demand_times.
+
 double compute_load(Duration work, Duration elapsed) {
   return std::chrono::duration<double>(work) / elapsed;
 }
@@ -12,10 +14,10 @@ double compute_load(Duration work, Duration elapsed) {
 }  // namespace
 
 ConnectionBalancer::ConnectionBalancer(Reactor& reactor,
-                                       std::function<std::vector<Duration>()> list_busy_times,
+                                       std::function<std::vector<Duration>()> list_demand_times,
                                        double threshold_load)
     : reactor_(reactor),
-      list_busy_times_(std::move(list_busy_times)),
+      list_demand_times_(std::move(list_demand_times)),
       threshold_load_(threshold_load) {
   timer_->start(interval);
 }
@@ -39,15 +41,16 @@ void ConnectionBalancer::balance_connections() {
 }
 
 std::vector<ThreadLoad> ConnectionBalancer::measure_threads(Duration elapsed) {
-  const std::vector<Duration> busy_times = list_busy_times_();
-  samples_.resize(busy_times.size());
+  const std::vector<Duration> demand_times = list_demand_times_();
+  samples_.resize(demand_times.size());
   std::vector<ThreadLoad> loads;
   for (size_t index = 0; index < samples_.size(); ++index) {
     ThreadSample& sample = samples_[index];
     // The first total covers more than an interval.
-    const double load = std::min(compute_load(busy_times[index] - sample.busy_time, elapsed), 1.0);
+    const double load =
+        std::min(compute_load(demand_times[index] - sample.demand_time, elapsed), max_load);
     loads.push_back({std::min(load, sample.load), std::max(load, sample.load)});
-    sample = {busy_times[index], load};
+    sample = {demand_times[index], load};
   }
   return loads;
 }

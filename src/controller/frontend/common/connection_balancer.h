@@ -18,8 +18,9 @@ class ConnectionBalancer {
   // A connection that was asked to move is not asked again for this long.
   static constexpr Duration rest_duration = 1s;
 
-  // `list_busy_times` returns each I/O thread's total. See plan_connection_moves for the threshold.
-  ConnectionBalancer(Reactor& reactor, std::function<std::vector<Duration>()> list_busy_times,
+  // `list_demand_times` returns each I/O thread's total. See plan_connection_moves for the
+  // threshold.
+  ConnectionBalancer(Reactor& reactor, std::function<std::vector<Duration>()> list_demand_times,
                      double threshold_load);
 
   // The balancer forgets the connection once no one else refers to `placement`.
@@ -34,7 +35,7 @@ class ConnectionBalancer {
     TimePoint rest_end_time;
   };
   struct ThreadSample {
-    Duration busy_time{};
+    Duration demand_time{};
     double load = 0;
   };
 
@@ -44,7 +45,7 @@ class ConnectionBalancer {
   std::vector<ConnectionLoad> measure_connections(TimePoint now, Duration elapsed);
 
   Reactor& reactor_;
-  const std::function<std::vector<Duration>()> list_busy_times_;
+  const std::function<std::vector<Duration>()> list_demand_times_;
   const double threshold_load_;
   std::vector<Entry> entries_;
   std::vector<ThreadSample> samples_;

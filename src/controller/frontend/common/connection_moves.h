@@ -1,7 +1,8 @@
 // The policy that moves host connections off busy I/O threads. It has no I/O.
 //
-// A load is a fraction of one core. Each planned move lowers the higher load of its two threads, so
-// a plan never reverses an earlier one while the loads stay the same.
+// A load is a fraction of one core, and exceeds 1 if the thread has a backlog. Each planned move
+// lowers the higher load of its two threads, so a plan never reverses an earlier one while the
+// loads stay the same.
 #pragma once
 
 #include <cstddef>
