@@ -11,10 +11,13 @@ namespace {
 constexpr uint64_t min_window_record_count = 8;
 constexpr uint64_t max_window_record_count = 128;
 constexpr Duration rate_period = 100ms;
-// Hosts can keep a pool over half full or a journal late indefinitely, so those go first for only a
-// part of each period.
+// Hosts can keep a pool over half full indefinitely, so it goes first for only a part of each
+// period.
 constexpr Duration precedence_period = 2s;
 constexpr Duration precedence_duration = 1700ms;
+// Most of a backlog is in the hosts' queues, so it shows only at times. In each gap, destage would
+// fill its windows again.
+constexpr Duration min_yield_duration = 250ms;
 
 bool is_precedence_time(TimePoint now) {
   return now.time_since_epoch() % precedence_period < precedence_duration;
@@ -53,9 +56,11 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
   const bool is_nearly_full = pressure == CachePressure::nearly_full;
   const bool has_spare_bandwidth =
       totals_.urgent_shard_count == 0 || (!is_urgent && is_nearly_full);
-  const bool yields_to_journal = totals_.late_journal_shard_count > 0 && !is_nearly_full &&
-                                 journal_pressure < JournalPressure::over_half_full &&
-                                 is_precedence_time(now);
+  if (totals_.late_journal_shard_count > 0) {
+    yield_end_time_ = now + min_yield_duration;
+  }
+  must_yield_ = now < yield_end_time_ && !is_nearly_full &&
+                journal_pressure < JournalPressure::over_half_full;
 
   bool is_dirty = false;
   selected_.clear();
@@ -69,7 +74,7 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
     demand = destager->get_demand();  // A restart makes written records urgent again.
     const bool is_due = pressure != CachePressure::low || demand.is_retrying ||
                         now - demand.last_write_time >= destage_idle_delay;
-    if (!yields_to_journal && ((demand.is_urgent && has_turn) || (is_due && has_spare_bandwidth))) {
+    if ((demand.is_urgent && has_turn) || (is_due && has_spare_bandwidth)) {
       selected_.push_back(destager);
     }
   }

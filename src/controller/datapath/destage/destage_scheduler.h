@@ -31,7 +31,7 @@ struct DestageTotals {
 // Urgent records go first, on all shards, unless their volume cannot use the drives now. Other
 // records wait, so that overwrites are absorbed, until the cache passes its threshold or their
 // volume is idle. Among the shards with urgent records, those with the highest journal pressure go
-// first. While any shard's journal is late, only a shortage of space justifies destage.
+// first.
 class DestageScheduler {
  public:
   // All shards of a controller share `totals`. `poll_call` leads to a call of poll.
@@ -57,6 +57,9 @@ class DestageScheduler {
   // The rest is for the destagers.
   void add_destager(Destager& destager) { destagers_.push_back(&destager); }
   void remove_destager(Destager& destager);
+  // Returns whether destage may take only a small share of the drives: some shard's journal is
+  // late, and space is not short.
+  bool must_yield() const { return must_yield_; }
   // It lasts until the next tick.
   void deselect_destager(Destager& destager) { std::erase(selected_, &destager); }
   void end_turn() { is_turn_over_ = true; }
@@ -87,6 +90,8 @@ class DestageScheduler {
   bool has_single_copy_records_ = false;
   bool is_journal_late_ = false;
   JournalPressure journal_pressure_ = JournalPressure::low;  // It is low without urgent records.
+  TimePoint yield_end_time_ = TimePoint::min();
+  bool must_yield_ = false;
   bool may_submit_ = false;
 };
 

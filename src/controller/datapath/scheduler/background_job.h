@@ -79,6 +79,9 @@ class BackgroundJobs {
   // These two cover all shards.
   bool has_late_job() const { return late_jobs_.get_total() > 0; }
   bool is_contended() const { return busy_.get_total() > 0 || has_late_job(); }
+  // Whether the shard's small journaled writes have a backlog, to which even destage yields.
+  void set_write_backlog(bool has_backlog) { has_write_backlog_ = has_backlog; }
+  bool has_write_backlog() const { return has_write_backlog_; }
 
  private:
   friend class BackgroundJob;
@@ -88,6 +91,7 @@ class BackgroundJobs {
   SharedSum sharing_jobs_;
   SharedSum late_jobs_;
   SharedSum busy_;
+  bool has_write_backlog_ = false;
 };
 
 }  // namespace dyad

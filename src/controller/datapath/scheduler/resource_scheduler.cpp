@@ -24,6 +24,8 @@ constexpr Duration max_backlog_priority = 150ms;
 constexpr Duration small_backlog_wait = 10ms;
 // Background jobs yield much earlier, since no host waits for them.
 constexpr Duration contended_read_latency = 2ms;
+// Destage yields later, since the data that it protects may have a single copy.
+constexpr Duration destage_yield_wait = 40ms;
 // Large requests wait up to this priority for a backlog, or for space on the drives.
 constexpr Duration max_deferred_priority = 400ms;
 // A bulk write that waits for the cache still gets (priority / full_share_priority)^2 of the spare
@@ -95,6 +97,7 @@ bool ResourceScheduler::tick(const SchedulerSample& sample, TimePoint now) {
   const Duration write_wait = sample.small_write_wait + drive_windows_[0].get_queueing_time() +
                               link_windows_[0].get_queueing_time();
   small_backlogs_.publish_flag(std::max(write_wait, read_latency) >= small_backlog_wait);
+  background_.set_write_backlog(sample.is_journaling && write_wait >= destage_yield_wait);
   has_waited_ |= small_backlogs_.get_term() > 0 || read_latency >= contended_read_latency;
   drive_windows_[1].adopt_base_latency(drive_windows_[0]);
   if (!sample.is_journaling) {  // The next takeover starts with a rate that the drives have shown.

@@ -20,6 +20,8 @@ constexpr Duration destage_stall_time = 100ms;
 constexpr Duration takeover_pause_per_record = 25ns;
 constexpr Duration max_takeover_pause = 50ms;
 constexpr Duration min_takeover_pause_interval = 5s;  // Without urgent records.
+// Of the drives' work. Hosts can keep a journal late indefinitely, and a drain must still end.
+constexpr double yielding_share = 0.1;
 
 // A checkpoint costs a run, a root and a marker for each volume, and frees the cache's frames. See
 // journal/decisions/partition-store.md.
@@ -44,9 +46,11 @@ PartitionDestager::PartitionDestager(const BlockServices& services, RootCommitte
       batch_page_count_(round_up(min_batch_page_count, writer.get_stripe_page_count())),
       window_(batch_page_count_, services.context.get_geometry().data_width,
               cache_record_count / partition_count),
+      yielding_job_(services.context.jobs),
       on_tick_(std::move(callbacks.on_tick)),
       checkpointer_(services_, root, catalog, sources_, std::move(callbacks.allows_checkpoint)),
       tasks_(services.context.condition) {
+  yielding_job_.set_share(yielding_share);
   scheduler_.add_destager(*this);
 }
 
@@ -177,9 +181,7 @@ void PartitionDestager::start_checkpoint(TimePoint now, CachePressure pressure) 
 }
 
 DestageStep PartitionDestager::submit_records() {
-  if (open_batch_ == nullptr &&
-      ((!closed_batches_.empty() && !batch_pool_.has_room()) ||
-       !window_.has_room(count_unwritten_pages()) || !is_batch_worthwhile())) {
+  if (open_batch_ == nullptr && !may_open_batch()) {
     return DestageStep::incomplete;
   }
   size_t merge_count = 0;
@@ -265,6 +267,13 @@ DestageSource* PartitionDestager::choose_source(bool may_add_merges) {
   return chosen;
 }
 
+bool PartitionDestager::may_open_batch() {
+  return (closed_batches_.empty() || batch_pool_.has_room()) &&
+         window_.has_room(count_unwritten_pages()) && is_batch_worthwhile() &&
+         (!scheduler_.must_yield() ||
+          yielding_job_.get_delay(services_.context.reactor.get_time()) == Duration());
+}
+
 void PartitionDestager::open_batch() {
   open_batch_ = batch_pool_.acquire_batch(batch_page_count_);
   open_batch_->max_page_count = window_.get_batch_page_count();
@@ -275,6 +284,11 @@ void PartitionDestager::open_batch() {
 void PartitionDestager::close_batch() {
   ++next_batch_number_;
   current_source_ = nullptr;
+  if (scheduler_.must_yield()) {
+    const StoreGeometry& geometry = services_.context.get_geometry();
+    yielding_job_.charge_step(compute_drive_cost(geometry.data_width + geometry.parity_count,
+                                                 open_batch_->pages.size() * page_bytes));
+  }
   tasks_.spawn(write_batch(*closed_batches_.emplace_back(std::move(open_batch_))));
 }
 

@@ -87,6 +87,7 @@ class PartitionDestager final : public Destager {
   bool is_due(const DestageSource& source) const;
   DestageSource* choose_source(bool may_add_merges);
   bool is_batch_worthwhile() const;
+  bool may_open_batch();
   void open_batch();
   void close_batch();
   Task<> write_batch(DestageBatch& batch);
@@ -102,6 +103,7 @@ class PartitionDestager final : public Destager {
   const uint64_t cache_record_count_;
   const size_t batch_page_count_;
   WriteWindow window_;
+  BackgroundJob yielding_job_;  // Paces the batches while the scheduler says to yield.
   Callback<void()> on_tick_;
   bool is_open_ = false;
   bool is_space_short_ = false;

@@ -6,12 +6,6 @@
 #include "controller/store/journal_stream/summary_writer.h"
 
 namespace dyad {
-namespace {
-
-// That is 40 ms of the busiest partition under the reference load.
-constexpr uint64_t late_record_count = 1024;
-
-}  // namespace
 
 struct JournalStream::Parts {
   Parts(StoreContext& context, SegmentPool& pool, RootCommitter& root, ReplayTest may_replay,
@@ -103,9 +97,8 @@ JournalPressure JournalStream::get_pressure() const { return parts_->reclaimer.g
 
 bool JournalStream::is_full() const { return parts_->reclaimer.is_full(); }
 
-bool JournalStream::is_late() const {
-  return !parts_->appender.is_blocked() &&
-         parts_->appender.get_pending_record_count() >= late_record_count;
+bool JournalStream::is_writing() const {
+  return !parts_->appender.is_blocked() && parts_->appender.get_pending_record_count() > 0;
 }
 
 Lsn JournalStream::get_urgent_lsn(VolumeId volume_id) const {

@@ -75,8 +75,8 @@ class JournalStream {
   JournalPressure get_pressure() const;
   // Returns whether new records must wait for a checkpoint.
   bool is_full() const;
-  // Returns whether so many records wait for the drives that background writes should wait.
-  bool is_late() const;
+  // Returns whether records wait for the drives' bandwidth, and not for space or a failed drive.
+  bool is_writing() const;
   // Returns the LSN up to which destage should take the volume's records first, or 0.
   Lsn get_urgent_lsn(VolumeId volume_id) const;
   // Returns how many more segments it may allocate if no further write is admitted: for the records

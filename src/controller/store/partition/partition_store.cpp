@@ -317,7 +317,7 @@ LostBlockFinder* PartitionStore::find_lost_block_finder(VolumeId volume_id) cons
 
 void PartitionStore::run_tick() {
   space_.update_plan();
-  destager_.set_journal_late(journal_.is_late());
+  destager_.set_journal_late(journal_.is_writing() && context_.jobs.has_write_backlog());
   journal_.set_destage_busy(destager_.is_controller_destaging_single_copies());
   journal_.set_bandwidth_short(starvation_detector_.add_sample(
       {.time = context_.reactor.get_time(),

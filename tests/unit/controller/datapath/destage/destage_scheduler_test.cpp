@@ -88,17 +88,23 @@ TEST_F(DestageSchedulerTest, UrgentRecordsExcludeOthersUnlessTheyAreStalled) {
   EXPECT_EQ(second_.step_count, poll_count / 2);
 }
 
-TEST_F(DestageSchedulerTest, YieldsToALateJournalUnlessTheCacheIsNearlyFullOrThePeriodEnds) {
+TEST_F(DestageSchedulerTest, YieldsToALateJournalUnlessTheCacheIsNearlyFull) {
   first_.demand.is_urgent = true;
+  run_tick(CachePressure::above_threshold);
+  EXPECT_FALSE(scheduler_.must_yield());
+
   second_.demand.is_journal_late = true;
   run_tick(CachePressure::above_threshold);
-  EXPECT_EQ(first_.step_count + second_.step_count, 0);
-  EXPECT_EQ(first_.checkpoint_count, 1);
+  EXPECT_TRUE(scheduler_.must_yield());
 
   run_tick(CachePressure::nearly_full);
-  EXPECT_EQ(first_.step_count, poll_count);
-  run_tick(CachePressure::above_threshold, start_time + 1800ms);
-  EXPECT_EQ(first_.step_count, 2 * poll_count);
+  EXPECT_FALSE(scheduler_.must_yield());
+
+  second_.demand.is_journal_late = false;
+  run_tick(CachePressure::above_threshold, start_time + 200ms);
+  EXPECT_TRUE(scheduler_.must_yield());
+  run_tick(CachePressure::above_threshold, start_time + 300ms);
+  EXPECT_FALSE(scheduler_.must_yield());
 }
 
 TEST_F(DestageSchedulerTest, SkipsADestagerBeforeItsRetryTime) {
