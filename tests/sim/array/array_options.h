@@ -40,6 +40,9 @@ struct EnclosureOptions {
   uint32_t cached_read_percent = 50;  // Of reads, and of writes without FUA, that do not wait.
   uint64_t write_bytes_per_second = 0;
   uint16_t max_protocol_version = enclosure_protocol_versions.max;
+  // All drives share a disk that writes at this rate in order of arrival, whereas the cap above
+  // lets foreground writes pass. 0: unlimited.
+  uint64_t disk_bytes_per_second = 0;
 };
 
 struct ControllerNodeOptions {

@@ -57,7 +57,9 @@ class EnclosureNode::Storage final : public enclosure::Drives,
     record_operation(operation);
     const Duration extra_delay =
         operation.opcode == Opcode::read ? fault.extra_read_delay : fault.extra_write_delay;
-    run_later(is_hung(operation) ? 1h : draw_operation_delay(operation.opcode) + extra_delay,
+    run_later(is_hung(operation)
+                  ? 1h
+                  : draw_operation_delay(operation.opcode) + queue_on_disk(operation) + extra_delay,
               [this, &operation] {
                 if (operation.opcode == Opcode::write_fua) {
                   start_fua_write(operation);
@@ -282,6 +284,18 @@ class EnclosureNode::Storage final : public enclosure::Drives,
     return is_write ? draw_delay() / 4 + node_.faults_.extra_write_delay : draw_delay();
   }
 
+  // Returns the time until the shared disk has written the operation's data.
+  Duration queue_on_disk(const DriveOperation& operation) {
+    const auto bytes_per_second = static_cast<int64_t>(node_.options_.disk_bytes_per_second);
+    if (bytes_per_second == 0 || operation.input.empty()) {
+      return {};
+    }
+    const Duration now = node_.simulation_.get_time();
+    disk_idle_time_ = std::max(disk_idle_time_, now) +
+                      Duration(1s) * std::ssize(operation.input) / bytes_per_second;
+    return disk_idle_time_ - now;
+  }
+
   void apply_operation(DriveOperation& operation) {
     const DriveRange& range = operation.range;
     bool has_succeeded = true;
@@ -408,6 +422,7 @@ class EnclosureNode::Storage final : public enclosure::Drives,
   EnclosureNode& node_;
   const Process* process_;
   Random& random_;
+  Duration disk_idle_time_{};
   std::array<uint64_t, drive_count> sync_failure_counts_{};
   std::array<enclosure::InitialDriveState, drive_count> initial_states_;
   std::array<uint64_t, drive_count> min_change_counts_{};

@@ -305,6 +305,23 @@ TEST_P(CollectionProperty, SmallWritesDoNotWaitForSpaceThatBulkWritesUse) {
   EXPECT_TRUE(is_journaled || percent < 70) << "the collector has not been the limit";
 }
 
+using SharedDiskProperty = LoadProperty;
+
+// The survivor's destage of its full cache could take all of the disk.
+TEST_P(SharedDiskProperty, DestageYieldsToTheJournalAfterACrash) {
+  options_.enclosure = {.disk_bytes_per_second = load_drive_bytes_per_second};
+  LoadScenario& scenario = create_scenario();
+  ASSERT_OK(scenario.fill_cache());
+  const double load_percent = random_.draw_between(50, 79);
+  RecordProperty("percent", static_cast<int>(load_percent));
+  start_small_loads(load_percent, /*is_journaling=*/true);
+  ASSERT_OK(scenario.array.run_for(1s));
+  const Duration start_time = scenario.get_time();
+  scenario.a.kill();
+  ASSERT_OK(scenario.array.run_for(6s));
+  expect_at_most("small_ms", find_longest_wait(scenario.small_loads, start_time), max_large_wait);
+}
+
 TEST(JournaledBulk, DoesNotWaitForTheGatheringOfGroupsOnIdleDrives) {
   Random random(1);
   ArrayOptions options = draw_load_options(store_format_level, 1, random);
@@ -374,6 +391,8 @@ INSTANTIATE_TEST_SUITE_P(Store, LoadProperty,
                          list_parameters(store_format_level, store_event_count), name_parameters);
 INSTANTIATE_TEST_SUITE_P(Home, LoadProperty,
                          list_parameters(offered_format_level, home_event_count), name_parameters);
+INSTANTIATE_TEST_SUITE_P(Store, SharedDiskProperty, list_parameters(store_format_level, 4),
+                         name_parameters);
 INSTANTIATE_TEST_SUITE_P(Store, CollectionProperty, list_parameters(store_format_level, 2),
                          name_parameters);
 INSTANTIATE_TEST_SUITE_P(Store, OverloadProperty, list_parameters(store_format_level, 4),
