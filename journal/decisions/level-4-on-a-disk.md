@@ -66,6 +66,25 @@ Longest waits are in ms.
 - **More background writes** only reach the fall sooner.
 - **The pause of destage** answers a real inversion: after the fall, hosts once got 45,000 op/s for 20 s while destage freed 2 GB of a cache that had room. That was with the older admission window. No run showed a gain.
 
+## Destage against the journal
+
+A write limit of 100 MB/s on the lab's control group reproduces the inversion in 12 s: `--scale 0.1 --events crash --solo-duration 12s`, with the limit applied at the crash. The journal needs half of it.
+Each row is one run on a busy VM. That limit releases writes in bursts of 100 ms, which is harsher than a disk.
+
+| Destage | Op/s of 15,000 | Longest wait, ms | Destage's bytes per host byte |
+|---|---|---|---|
+| Pauses for 1.7 s of each 2 s while a journal has 1,024 pending records | 2,645 | 10,484 | 12.0 |
+| The same while a small write has waited 40 ms | 13,314 | 2,561 | 1.2 |
+| Then takes 10% of the drives' work, instead of a turn | 11,740 | 3,671 | 1.6 |
+| That for 250 ms after each such wait (kept) | 14,767 | 508 | 0.8 |
+| The same, in a drain | 14,987 | 519 | 0.6 |
+
+The first rule could never apply, because admission's window keeps the queue in the scheduler and not in the journal. The enclosure's write cap hid that: it gives the journal 80%, and a disk gives it nothing.
+The third row was a wrong guess by itself. The wait drops below 40 ms whenever a burst completes, and each gap lets every partition submit a whole window. The second and third rows' code was not committed.
+
+The simulator now has such a disk. In 18 seeds of `SharedDiskProperty`, the old rule failed 4, and waited up to 1,949 ms in those that ended. The new one waits at most 311 ms, but its median rose from 158 to 211.
+That is destage's own window, which aims at 100 ms. `LoadProperty` and `OverloadProperty` did not change in 30 seeds.
+
 ## Wrong guesses
 
 - **ext4's journal.** This file system has none.
@@ -109,7 +128,7 @@ These are of 0da96273, with `large` and its warm-up of 60 s, and 68 GB free in t
 | The disk in a crash: busy; new space, MB/s | 88%; 123 | 99%; 1,016 |
 
 In the drain, the disk wrote 322 MB/s of new space, and the file system filled. The two causes are not separated. Destage then wrote 3.9 bytes for each host byte and the journal 1.5, while hosts
-completed 29,300 op/s. The journal needed only about 150 MB/s, so **destage still takes a slow disk from the hosts.** That inversion is the next thing to fix, before writing ahead of need.
+completed 29,300 op/s. The journal needed only about 150 MB/s, so destage took a slow disk from the hosts. It [now yields](#destage-against-the-journal).
 
 Five cycles without batteries had failed earlier, on a VM whose CPUs waited 232 s. Their median and worst waits were 106 and 305 ms in a crash, 61 and 89 in a swap, 178 and 1,609 in a drain, 230 and 287 in a hang, and 654 and 964 with both killed.
 

@@ -33,7 +33,10 @@ CPU time for one 4 KiB page, as the minimum and the median of 41 passes over a 2
 | AES-256-XTS | One data unit for each page | 791; 969 | Chosen |
 | | One for each sector | 1,550; 1,557 | A sector of a page could be decrypted alone, but the checksum needs the whole page anyway |
 
-So a destaged page costs about 1.7 us before any copy, and over half of that is OpenSSL 3.0's cipher.
+**The checksum was a wrong choice, and is now XXH3.** The row above measured the library's SSE2 function. Its dispatching one uses AVX2, and on a busier VM took 151 ns against 494 for the CRC-64.
+A journaled write also pays for it 2.2 times. In the same run, libgcrypt's XTS, which uses VAES, took 619 ns against OpenSSL's 1,056. It writes the same ciphertext, so that choice remains open.
+
+So a destaged page cost about 1.7 us before any copy, and over half of that is OpenSSL 3.0's cipher.
 
 Each stripe has its own summary, so no segment depends on its writer's end. That is 3 of 640 pages. With one pointer to the preceding
 summary page, a segment of 160 MiB would need 192 serial reads, and one lost page would hide all earlier ones. With eight it needs 25.
