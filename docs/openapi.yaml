@@ -1202,7 +1202,9 @@ components:
         usable_bytes: {type: integer}
         provisioned_bytes: {type: integer, description: The volumes' sizes.}
         used_bytes: {type: integer, description: "Live data in the store, without parity."}
-        snapshot_bytes: {type: integer}
+        snapshot_bytes: {type: integer, description: The part that only snapshots read.}
+        growth_bytes_per_day: {type: [integer, "null"], description: Null in the controller's first minute.}
+        seconds_until_full: {type: [integer, "null"], description: Null unless the data grows.}
         unconverted_bytes: {type: integer, description: The sizes of the volumes outside the store.}
         tolerated_drive_failures: {type: integer, description: That of the least protected data.}
         rebuild: *copy_progress
@@ -1305,7 +1307,8 @@ components:
       type: object
       properties:
         name: {type: string}
-        used_bytes: *measured_bytes
+        used_bytes: {type: [integer, "null"], description: Null until it is measured.}
+        snapshot_bytes: {type: [integer, "null"], description: What only the snapshots of its family read.}
         partition: {type: [integer, "null"], description: Null outside the store.}
         also_moved:
           {type: array, items: {type: string}, x-optional: true, description: After a move in the store.}

@@ -165,8 +165,15 @@ groups:
         expr: max by (array) (dyad_array_warnings{code="pool_space_low"}) > 0
         labels: {severity: warning}
         annotations:
-          summary: The overcommitted pool of {{ $labels.array }} is over 90% full.
-          remedy: Delete a volume, discard unused blocks, or grow the pool.
+          summary: The pool of {{ $labels.array }} can fill, and is over 90% full.
+          remedy: &free_pool Delete snapshots or volumes, discard unused blocks, or grow the pool.
+
+      - alert: DyadPoolFilling
+        expr: max by (array) (dyad_array_warnings{code="pool_filling"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: At its present growth, the pool of {{ $labels.array }} is full within a week.
+          remedy: *free_pool
 
       - alert: DyadCapacityLow
         # The volumes of format level 4 are thin, so their sizes may exceed the drives'.

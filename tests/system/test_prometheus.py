@@ -52,6 +52,7 @@ ALERT_CASES = {
         "dyad_file_system_free_bytes{}": ("19", "0"),
         "dyad_file_system_size_bytes{}": ("100", "0"),
     },
+    "DyadPoolFilling": {'dyad_array_warnings{code="pool_filling"}': ("1", "_")},
     "DyadPoolSpaceLow": {'dyad_array_warnings{code="pool_space_low"}': ("1", "_")},
     "DyadCapacityLow": {
         "dyad_array_allocated_bytes{}": ("91", "89"),

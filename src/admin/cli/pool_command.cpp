@@ -9,6 +9,16 @@ std::string format_pool(const Json& pool) {
   return fmt::format("pool: {}\n", summarize_pool(pool));
 }
 
+std::string format_forecast(const Json& pool) {
+  const Json seconds = pool.value("seconds_until_full", Json());
+  if (seconds.is_null()) {
+    return "";
+  }
+  const std::chrono::duration<double> remaining_time(seconds.get<double>());
+  return fmt::format(", grows by {} a day and is full in {:.1f} days",
+                     format_size_member(pool, "growth_bytes_per_day"), remaining_time / 24h);
+}
+
 void add_pool_set_command(const Command& parent) {
   const Command command = parent.add_subcommand("set", "Change its settings, and print them");
   const std::string& overcommit = command.add_option(
@@ -79,11 +89,15 @@ void add_pool_scrub_command(const Command& parent) {
 
 std::string summarize_pool(const Json& pool) {
   return fmt::format(
-      "{} used and {} provisioned of {} usable, overcommitment {}, parity {}, "
-      "tolerates {} drive failure(s)",
-      format_size_member(pool, "used_bytes"), format_size_member(pool, "provisioned_bytes"),
-      format_size_member(pool, "usable_bytes"), pool.at("overcommit") == true ? "on" : "off",
-      format_member(pool, "parity"), format_member(pool, "tolerated_drive_failures"));
+      "{} used{} and {} provisioned of {} usable, overcommitment {}, parity {}, tolerates {} drive "
+      "failure(s){}",
+      format_size_member(pool, "used_bytes"),
+      pool.at("snapshot_bytes") == 0
+          ? ""
+          : fmt::format(" ({} by snapshots)", format_size_member(pool, "snapshot_bytes")),
+      format_size_member(pool, "provisioned_bytes"), format_size_member(pool, "usable_bytes"),
+      pool.at("overcommit") == true ? "on" : "off", format_member(pool, "parity"),
+      format_member(pool, "tolerated_drive_failures"), format_forecast(pool));
 }
 
 std::string summarize_copy(const Json& progress) {

@@ -28,15 +28,17 @@ std::string format_limits(const Json& volume) {
 }
 
 std::string format_volumes(const Json& volumes) {
-  TextTable table{
-      {"NAME", "NSID", "LUN", "SIZE", "USED", "BLOCK", "OWNER", "PREFERRED", "STATE", "LIMITS"}};
+  TextTable table{{"NAME", "NSID", "LUN", "SIZE", "USED", "BLOCK", "OWNER", "PREFERRED", "STATE",
+                   "SNAPSHOTS", "LIMITS"}};
   for (const Json& volume : volumes) {
-    table.push_back({format_member(volume, "name"), format_member(volume, "nsid"),
-                     format_member(volume, "lun"), format_size_member(volume, "size_bytes"),
-                     volume.contains("used_bytes") ? format_size_member(volume, "used_bytes") : "",
-                     format_member(volume, "block_bytes"), format_member(volume, "owner"),
-                     format_member(volume, "preferred_owner"), format_member(volume, "state"),
-                     format_limits(volume)});
+    table.push_back(
+        {format_member(volume, "name"), format_member(volume, "nsid"), format_member(volume, "lun"),
+         format_size_member(volume, "size_bytes"),
+         volume.contains("used_bytes") ? format_size_member(volume, "used_bytes") : "",
+         format_member(volume, "block_bytes"), format_member(volume, "owner"),
+         format_member(volume, "preferred_owner"), format_member(volume, "state"),
+         volume.contains("snapshot_bytes") ? format_size_member(volume, "snapshot_bytes") : "",
+         format_limits(volume)});
   }
   return format_table(table);
 }

@@ -10,7 +10,8 @@ namespace {
 constexpr uint64_t preferred_unit_bytes = 4 * mib;
 // Open segments and frontiers would otherwise take a large share of small drives.
 constexpr uint64_t min_drive_unit_count = 2048;
-constexpr uint64_t max_drive_unit_count = uint64_t{1} << 20;
+// It bounds the segment table, which is in memory, until units have max_unit_bytes.
+constexpr uint64_t max_drive_unit_count = uint64_t{1} << 18;
 constexpr uint64_t drive_region_count = 512;
 
 }  // namespace

@@ -29,7 +29,7 @@ struct StoreGeometry {
   uint32_t data_width = max_data_width;
   uint32_t parity_count = max_parity_count;  // 0 or 2.
 
-  // Bounds the number of segments, and so the segment table, whatever `drive_bytes` is.
+  // Units grow with the drives, so drives of up to 8 TiB have at most 2^19 segments of 10 + 2.
   static StoreGeometry choose(uint64_t drive_bytes);
   Status validate() const;
 

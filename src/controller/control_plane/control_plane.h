@@ -15,7 +15,9 @@
 #include "common/protocol/array_config.pb.h"
 #include "common/protocol/controller_report.pb.h"
 #include "common/protocol/enclosure_status.h"
+#include "controller/control_plane/growth_estimator.h"
 #include "controller/control_plane/lost_ranges.h"
+#include "controller/control_plane/space_table.h"
 #include "controller/control_plane/wait_times.h"
 
 namespace dyad {
@@ -64,6 +66,8 @@ struct ArrayView {
   uint32_t record_format_level = 0;
   WaitTimes wait_times;            // Of this controller, since its boot.
   uint64_t retention_time_us = 0;  // See controller/failover/retention_clock.h.
+  std::shared_ptr<const SpaceTable> space = std::make_shared<const SpaceTable>();
+  std::optional<PoolGrowth> growth;  // Of the stored data, since this controller's boot.
 };
 
 // Edits `config`, a copy of *view.config, or returns an error to refuse the change. The result is

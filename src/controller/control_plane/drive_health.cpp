@@ -80,12 +80,18 @@ const wire::DriveInventory& get_drive_inventory(const ArrayView& view) {
 }
 
 std::optional<uint64_t> find_used_bytes(const ArrayView& view, const wire::VolumeConfig& volume) {
+  if (volume.layout() == wire::VolumeConfig::STORE) {
+    if (view.space->find_family(volume.family_id()) == nullptr) {
+      return std::nullopt;
+    }
+    // An overwritten block counts twice until a merge.
+    const VolumeUsage* usage = view.space->find_volume(volume.id());
+    return usage != nullptr ? std::min(usage->referenced_bytes, volume.size_bytes()) : 0;
+  }
   const auto& entries = get_drive_inventory(view).volumes();
   const auto entry =
       std::ranges::lower_bound(entries, volume.id(), {}, &wire::DriveInventory::Volume::id);
-  // The enclosure measures extents, which a volume in the store lacks.
-  if (entry == entries.end() || entry->id() != volume.id() ||
-      volume.layout() == wire::VolumeConfig::STORE) {
+  if (entry == entries.end() || entry->id() != volume.id()) {
     return std::nullopt;
   }
   return entry->used_bytes();

@@ -24,6 +24,7 @@
 #include "controller/failover/retention_clock.h"
 #include "controller/failover/setup_backoff.h"
 #include "controller/failover/snapshot_worker.h"
+#include "controller/failover/space_exchange.h"
 #include "controller/failover/state_store.h"
 #include "controller/failover/transition.h"
 #include "controller/frontend/common/front_end.h"
@@ -180,6 +181,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   std::vector<PartitionProgress> partition_progress_;
   TimePoint region_change_time_ = reactor_.get_time();
   wire::StoreReport store_report_;
+  SpaceExchange space_exchange_;
   uint32_t record_format_level_ = format_levels.max;  // The highest until the shards report it.
   RecoveryFailures recovery_failures_;
   DataPathSample data_path_sample_;  // Of the last tick.

@@ -223,6 +223,10 @@ void Coordinator::check_shards() {
     is_checking_shards_ = false;
     statistics_ = report.statistics;
     wait_times_ = report.wait_times;
+    space_exchange_.update_table(
+        store_.get_state().config->store(), report.partitions,
+        get_session() != nullptr ? get_session()->get_partner_report() : nullptr,
+        reactor_.get_time());
     refresh_checkpoints_if_awaited();
     options_.on_progress();
     exchange_reports();
@@ -355,6 +359,7 @@ void Coordinator::exchange_reports() {
     feed_.note_session(session);
     wire::ControllerReport report = make_report();
     feed_.add_events(report);
+    space_exchange_.add_next_families(report);
     cache_comparison_.add_evidence(report);
     session->send_report(report);
   }
@@ -493,6 +498,7 @@ ArrayView Coordinator::get_view() const {
   view.record_format_level = record_format_level_;
   view.wait_times = wait_times_;
   view.retention_time_us = retention_clock_.read_time_us(reactor_.get_time());
+  space_exchange_.add_to_view(view);
   describe_volumes(state, observations, view);
   for (auto& [volume_id, volume] : view.volumes) {
     volume.damaged_journal_lsn =

@@ -277,6 +277,8 @@ wire::StoreReport make_store_report(const ShardReport& shards,
                                  1U << static_cast<uint32_t>(*progress.wait_cause));
     }
     report.set_used_bytes(report.used_bytes() + progress.used_bytes);
+    report.set_unmerged_bytes(report.unmerged_bytes() +
+                              std::min(progress.unmerged_bytes, progress.used_bytes));
     report.set_bypassed_drive_mask(report.bypassed_drive_mask() |
                                    progress.bypassed_drives.to_ulong());
     if (progress.rebuild.elapsed > Duration()) {

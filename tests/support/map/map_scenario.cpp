@@ -214,6 +214,26 @@ class MapScenario {
 
   Task<> finish_merges() { return map_->finish_merges(); }
 
+  // All runs must be merged. Returns the family's stored blocks.
+  uint64_t check_family_usage(FamilyId family_id) {
+    CounterChanges changes;
+    const FamilyUsage usage =
+        measure_family(family_id, {}, map_->get_counters(), catalog_, changes);
+    require(usage.versions.size() == catalog_.get_readable_versions(family_id).size(),
+            "the usage lacks a version");
+    for (const VersionUsage& version : usage.versions) {
+      uint64_t expected_bytes = 0;
+      for (uint64_t index = 0; index < block_count_; ++index) {
+        const MapKey key{first_block_index_ + index, family_id, version.version_id};
+        expected_bytes += model_.get_expectation(key, catalog_).value ? page_bytes : 0;
+      }
+      require(version.referenced_bytes == expected_bytes,
+              fmt::format("family_id={} version_id={} has referenced_bytes={}, expected {}",
+                          family_id, version.version_id, version.referenced_bytes, expected_bytes));
+    }
+    return usage.stored_bytes / page_bytes;
+  }
+
   Task<> collect_segment() {
     const std::vector<SegmentId> victims = log_->list_victims();
     if (victims.empty()) {
@@ -345,6 +365,15 @@ class MapScenario {
     const size_t expected_count = model_.count_readable_blocks(catalog_);
     require(options_.loses_pages || live_count == expected_count,
             fmt::format("{} blocks count as live, expected {}", live_count, expected_count));
+    if (!options_.loses_pages) {
+      uint64_t stored_count = 0;
+      for (const FamilyId family_id : family_ids_) {
+        stored_count += check_family_usage(family_id);
+      }
+      require(
+          stored_count == expected_count,
+          fmt::format("the counters have {} blocks, expected {}", stored_count, expected_count));
+    }
   }
 
   const MapScenarioOptions options_;

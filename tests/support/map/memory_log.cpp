@@ -65,8 +65,9 @@ Task<> MemoryLog::sleep_randomly() {
 
 std::vector<LoggedPage*> MemoryLog::list_map_pages() {
   std::vector<BlockAddress> addresses;
-  const auto runs = decode_map_state(view_bytes(state.map_section));
-  for (const StoredRun& run : runs.value()) {
+  const MapState map = decode_map_state(view_bytes(state.map_section)).value();
+  addresses.push_back(map.counters.root.pointer.address);
+  for (const StoredRun& run : map.runs) {
     addresses.push_back(run.root.pointer.address);
   }
   std::vector<LoggedPage*> pages;

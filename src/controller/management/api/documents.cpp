@@ -190,6 +190,7 @@ Json describe_controller(const ArrayView& view, Slot slot) {
 Json describe_volume(const ArrayView& view, const wire::VolumeConfig& volume) {
   const VolumeView& volume_view = get_volume_view(view, volume.id());
   const std::optional<uint64_t> used_bytes = find_used_bytes(view, volume);
+  const std::optional<uint64_t> snapshot_bytes = find_snapshot_bytes(view, volume);
   Json required_cache_ids = Json::array();
   for (const CacheId cache_id : volume_view.required_cache_ids) {
     required_cache_ids.push_back(format_id(cache_id));
@@ -201,6 +202,7 @@ Json describe_volume(const ArrayView& view, const wire::VolumeConfig& volume) {
           {"uuid", format_uuid(volume.uuid())},
           {"size_bytes", volume.size_bytes()},
           {"used_bytes", used_bytes ? Json(*used_bytes) : Json()},
+          {"snapshot_bytes", snapshot_bytes ? Json(*snapshot_bytes) : Json()},
           {"block_bytes", volume.block_bytes()},
           {"read_only", volume.read_only()},
           {"snapshot_count", volume.snapshot_count()},

@@ -210,7 +210,14 @@ void add_pool_metrics(MetricWriter& writer, const ArrayView& view) {
   const PoolStatus pool = get_pool_status(view);
   writer.add_metric("pool_usable_bytes", "Capacity for volumes.", pool.usable_bytes);
   writer.add_metric("pool_provisioned_bytes", "Sizes of all volumes.", pool.provisioned_bytes);
-  writer.add_metric("pool_used_bytes", "Live data in the store, without parity.", pool.used_bytes);
+  writer.add_metric("pool_used_bytes", "Live data in the store, without parity.",
+                    pool.space.used_bytes);
+  writer.add_metric("pool_snapshot_bytes", "The part that only snapshots read.",
+                    pool.space.snapshot_bytes);
+  if (pool.space.time_until_full) {
+    writer.add_metric("pool_seconds_until_full", "At the growth of the last day.",
+                      *pool.space.time_until_full / 1s);
+  }
   writer.add_metric("pool_tolerated_drive_failures", "Further failures that all data survives.",
                     pool.tolerated_drive_failure_count);
 
@@ -287,6 +294,12 @@ void add_volume_metrics(MetricWriter& writer, const ArrayView& view) {
   for (const wire::VolumeConfig& volume : view.config->volumes()) {
     if (const std::optional<uint64_t> used_bytes = find_used_bytes(view, volume)) {
       writer.add_sample(format_label("volume", volume.name()), *used_bytes);
+    }
+  }
+  writer.begin_family("volume_snapshot_bytes", "Space that only the snapshots of its family read.");
+  for (const wire::VolumeConfig& volume : view.config->volumes()) {
+    if (const uint64_t snapshot_bytes = find_snapshot_bytes(view, volume).value_or(0)) {
+      writer.add_sample(format_label("volume", volume.name()), snapshot_bytes);
     }
   }
   writer.begin_family("volume_size_bytes", "Size of the volume.");

@@ -15,7 +15,30 @@
 namespace dyad::api {
 namespace {
 
-constexpr uint64_t warning_used_percent = 90;
+// A forecast from a shorter period would warn of every restore.
+constexpr Duration min_warning_growth_period = 6h;
+constexpr Duration max_warning_time_until_full = 7 * 24h;
+constexpr const char* free_space_remedy =
+    "Delete snapshots or volumes, discard unused blocks, for example with fstrim, or enlarge the "
+    "drives and run 'dyad pool grow'.";
+
+void add_space_warnings(const ArrayView& view, upgrade::Obstacles& warnings) {
+  const PoolSpace pool = measure_pool_space(view);
+  if (pool.is_low()) {
+    warnings.push_back({"pool_space_low",
+                        fmt::format("The pool can fill, and {} of its usable {} are in use.{}",
+                                    format_size(pool.used_bytes), format_size(pool.usable_bytes),
+                                    pool.is_nearly_full() ? " New snapshots are refused." : ""),
+                        free_space_remedy});
+  } else if (pool.may_fill && pool.time_until_full &&
+             *pool.time_until_full < max_warning_time_until_full &&
+             view.growth->period >= min_warning_growth_period) {
+    warnings.push_back({"pool_filling",
+                        fmt::format("At its present growth, the pool is full in {} hours.",
+                                    *pool.time_until_full / 1h + 1),
+                        free_space_remedy});
+  }
+}
 
 // Returns whether two drives that the store takes for independent are on one device.
 bool has_unknown_device_sharing(const ArrayView& view) {
@@ -36,7 +59,7 @@ void add_slot_wait_warnings(const ArrayView& view, Slot slot, upgrade::Obstacles
   constexpr std::array<const char*, wait_cause_count> remedies{
       "Run 'dyad drive list', and restore the drives. If they are destroyed, 'dyad drive abandon' "
       "gives up the data that needs them.",
-      "Delete a volume, or discard unused blocks, for example with fstrim.",
+      free_space_remedy,
       "Restore the drives' own files. The controller's log names the partition."};
   for (size_t index = 0; index < wait_cause_count; ++index) {
     if ((get_live_report(view, slot).store().wait_cause_mask() >> index & 1) != 0) {
@@ -65,11 +88,9 @@ Json describe_scrub(const wire::StoreConfig& store) {
 PoolStatus get_pool_status(const ArrayView& view) {
   const wire::ArrayConfig& config = *view.config;
   PoolStatus pool{.raw_bytes = view.drive_bytes * drive_count,
-                  .provisioned_bytes = sum_volume_bytes(config)};
-  pool.usable_bytes = config.has_store() ? compute_usable_bytes(config) : pool.raw_bytes;
-  for (const Slot slot : all_slots) {
-    pool.used_bytes += get_live_report(view, slot).store().used_bytes();
-  }
+                  .provisioned_bytes = sum_volume_bytes(config),
+                  .space = measure_pool_space(view)};
+  pool.usable_bytes = config.has_store() ? pool.space.usable_bytes : pool.raw_bytes;
   for (const wire::VolumeConfig& volume : config.volumes()) {
     pool.unconverted_bytes += is_in_store(volume) ? 0 : volume.size_bytes();
   }
@@ -106,14 +127,27 @@ std::string_view judge_health(const ArrayView& view) {
              : "ok";
 }
 
+std::optional<uint64_t> find_snapshot_bytes(const ArrayView& view,
+                                            const wire::VolumeConfig& volume) {
+  if (!is_in_store(volume)) {
+    return 0;
+  }
+  const FamilyUsage* family = view.space->find_family(volume.family_id());
+  return family != nullptr ? std::optional(family->snapshot_bytes) : std::nullopt;
+}
+
 Json describe_pool(const ArrayView& view) {
   const PoolStatus pool = get_pool_status(view);
   return {
       {"raw_bytes", pool.raw_bytes},
       {"usable_bytes", pool.usable_bytes},
       {"provisioned_bytes", pool.provisioned_bytes},
-      {"used_bytes", pool.used_bytes},
-      {"snapshot_bytes", 0},
+      {"used_bytes", pool.space.used_bytes},
+      {"snapshot_bytes", pool.space.snapshot_bytes},
+      {"growth_bytes_per_day",
+       view.growth ? Json(std::llround(view.growth->bytes_per_second * (24h / 1s))) : Json()},
+      {"seconds_until_full",
+       pool.space.time_until_full ? Json(*pool.space.time_until_full / 1s) : Json()},
       {"unconverted_bytes", pool.unconverted_bytes},
       {"tolerated_drive_failures", pool.tolerated_drive_failure_count},
       {"rebuild", describe_rebuild(view)},
@@ -129,15 +163,7 @@ void add_wait_warnings(const ArrayView& view, upgrade::Obstacles& warnings) {
 }
 
 void add_pool_warnings(const ArrayView& view, upgrade::Obstacles& warnings) {
-  const PoolStatus pool = get_pool_status(view);
-  if (pool.provisioned_bytes > pool.usable_bytes &&
-      pool.used_bytes > pool.usable_bytes / 100 * warning_used_percent) {
-    warnings.push_back(
-        {"pool_space_low",
-         fmt::format("The pool is overcommitted, and {} of its usable {} are in use.",
-                     format_size(pool.used_bytes), format_size(pool.usable_bytes)),
-         "Delete a volume, or discard unused blocks, for example with fstrim."});
-  }
+  add_space_warnings(view, warnings);
   if (has_unknown_device_sharing(view)) {
     warnings.push_back({"drives_share_device",
                         "Drives that the pool uses as separate devices are on one device, so its "

@@ -5,7 +5,7 @@
 
 #include "common/config/store_edits.h"
 #include "common/protocol/obstacle.h"
-#include "controller/control_plane/control_plane.h"
+#include "controller/control_plane/pool_space.h"
 #include "controller/management/api/request_fields.h"
 
 namespace dyad::api {
@@ -15,12 +15,15 @@ struct PoolStatus {
   uint64_t raw_bytes = 0;
   uint64_t usable_bytes = 0;
   uint64_t provisioned_bytes = 0;  // The volumes' sizes.
-  uint64_t used_bytes = 0;         // Live pages in the store, without parity.
+  PoolSpace space;
   uint64_t unconverted_bytes = 0;  // The sizes of the volumes outside the store.
   uint32_t tolerated_drive_failure_count = 0;
 };
 
 PoolStatus get_pool_status(const ArrayView& view);
+// Returns what only the snapshots of the volume's family read, once that is measured.
+std::optional<uint64_t> find_snapshot_bytes(const ArrayView& view,
+                                            const wire::VolumeConfig& volume);
 Json describe_pool(const ArrayView& view);
 // Returns null unless a partition has yet to restore its protection.
 Json describe_rebuild(const ArrayView& view);

@@ -15,14 +15,12 @@ BlockMap::BlockMap(const MapServices& services, const BlockMapSettings& settings
 
 Status BlockMap::open() {
   CHECK(levels_.runs.empty());
-  const StatusOr<std::vector<StoredRun>> runs =
-      decode_map_state(view_bytes(context_.root.get_section(RootSection::block_map)));
-  if (!runs.ok()) {
-    return runs.status();
-  }
-  for (const StoredRun& run : *runs) {
+  ASSIGN_OR_RETURN(MapState state,
+                   decode_map_state(view_bytes(context_.root.get_section(RootSection::block_map))));
+  for (const StoredRun& run : state.runs) {
     levels_.runs.push_back({run, levels_.runs.size()});
   }
+  counters_.open(std::move(state.counters));
   writer_.start_merges();
   return {};
 }
@@ -70,6 +68,11 @@ Task<std::vector<SummaryEntry>> BlockMap::find_segment_pages(SegmentLayout layou
     }
     first = step.interval.last + 1;
   }
+  for (MapPosition first = 0; first <= max_map_position;) {
+    const MapScanStep step = co_await counters_.scan(first);
+    std::ranges::for_each(step.pages, add_page);
+    first = step.interval.last + 1;
+  }
   const auto values = std::views::values(pages);
   co_return std::vector(values.begin(), values.end());
 }
@@ -79,7 +82,11 @@ BlockMapStatistics BlockMap::get_statistics() const {
   for (const MapRun& run : levels_.runs) {
     statistics.run_count += run.root.is_null() ? 0 : 1;
     statistics.leaf_count += run.root.leaf_count;
+    statistics.has_sweeps |= run.root.has_sweeps != 0;
   }
+  statistics.unmerged_leaf_count =
+      levels_.runs.empty() ? 0 : statistics.leaf_count - levels_.runs.front().root.leaf_count;
+  statistics.leaf_count += counters_.get_stored().root.leaf_count;
   statistics.merge_debt_bytes = estimate_merge_debt_bytes(levels_.runs);
   return statistics;
 }

@@ -56,7 +56,15 @@ class BlockMap {
   bool has_too_many_runs() const { return levels_.runs.size() >= max_run_count; }
   bool has_room() const { return !is_memtable_full() && !has_too_many_runs(); }
   // Flushes, and merges those runs into the base, so that the live page counts have no dead block.
-  Task<> finish_merges() { return writer_.finish_merges(); }
+  // A swept version without a readable descendant then has no counter, so its ID may be reused.
+  Task<> finish_merges(MergePace pace = MergePace::awaited) { return writer_.finish_merges(pace); }
+
+  // See version_counters.h. They describe the published runs, once load_counters has ended.
+  const CounterValues& get_counters() const { return counters_.get_values(); }
+  Task<> load_counters() { return counters_.load_values(); }
+  Task<> change_counters(CounterChanges changes) {
+    return writer_.change_counters(std::move(changes));
+  }
 
   // Sets `is_live` of each source that a readable version maps. Sort them by key. Flush before
   // releasing their segment, also if none is live.
@@ -86,7 +94,8 @@ class BlockMap {
   MapContext context_;
   MapLevels levels_;
   MapLookups lookups_{context_, levels_};
-  MapWriter writer_{context_, levels_, lookups_};
+  CounterTable counters_{context_, lookups_};
+  MapWriter writer_{context_, levels_, lookups_, counters_};
 };
 
 }  // namespace dyad

@@ -11,6 +11,7 @@ struct MapRun : StoredRun {
   bool is_being_flushed = false;  // A flush is rewriting it, so no merge may begin with it.
   bool is_in_step = false;        // A step of a merge is rewriting it, so no flush may.
   bool must_reach_base = false;
+  bool is_awaited = false;  // Its merge into the base is not paced.
 };
 
 struct MapLevels {

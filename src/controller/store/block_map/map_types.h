@@ -30,9 +30,16 @@ struct BlockMove {
   uint64_t memtable_number = 0;
 };
 
+enum class MergePace : uint8_t {
+  background,  // With the merges' share of the drives.
+  awaited,
+};
+
 struct BlockMapStatistics {
-  uint32_t run_count = 0;  // With the base, if that is not empty.
-  uint64_t leaf_count = 0;
+  uint32_t run_count = 0;            // With the base, if that is not empty.
+  uint64_t leaf_count = 0;           // With those of the counters.
+  uint64_t unmerged_leaf_count = 0;  // Those above the base.
+  bool has_sweeps = false;           // A deleted version's blocks await a merge into the base.
   uint64_t merge_debt_bytes = 0;  // An upper estimate of what the merges that are due will write.
   uint64_t written_page_count = 0;
   uint64_t merge_step_count = 0;

@@ -73,7 +73,10 @@ Task<> MapWriter::write_frozen_memtable() {
     co_await merger.insert_records(records, frontier);
   }
   const std::vector<ChildReference> roots = co_await edit.write_trees({&frontier, 1});
+  CounterTable::Update update(counters_, edit.take_counter_changes());
+  co_await update.prepare();
 
+  update.apply();
   MapRun& run = rewrites_run ? levels_.runs.back() : levels_.runs.emplace_back();
   run.root = roots.front();
   run.memtable_number = levels_.memtable_number - 1;
@@ -82,15 +85,44 @@ Task<> MapWriter::write_frozen_memtable() {
   publish_edit(edit);
 }
 
-Task<> MapWriter::finish_merges() {
+Task<> MapWriter::finish_merges(MergePace pace) {
   co_await flush();
   const auto get_upper_runs = [this] { return std::span(levels_.runs).subspan(1); };
   for (MapRun& run : get_upper_runs()) {
     run.must_reach_base = true;
+    run.is_awaited |= pace == MergePace::awaited;
   }
   schedule_merges();
   co_await condition_.wait_until(
       [&] { return std::ranges::none_of(get_upper_runs(), &MapRun::must_reach_base); });
+  co_await compact_counters();
+}
+
+Task<> MapWriter::compact_counters() {
+  co_await counters_.load_values();
+  TaskMutex::Turn turn(compaction_mutex_);
+  co_await turn.wait();
+  const CounterValues& values = counters_.get_values();
+  CounterChanges changes;
+  for (auto counter = values.begin(); counter != values.end();) {
+    const FamilyId family_id = get_family_id(counter->first);
+    const size_t version_count =
+        measure_family(family_id, {}, values, context_.catalog, changes).versions.size();
+    co_await context_.charge_records(counter_record_weight * version_count);
+    counter = values.upper_bound(MapInterval::of_family(family_id).last);
+  }
+  if (!changes.empty()) {
+    co_await change_counters(std::move(changes));
+  }
+}
+
+Task<> MapWriter::change_counters(CounterChanges changes) {
+  TaskMutex::Turn turn(flush_mutex_);  // It excludes relocations.
+  co_await turn.wait();
+  CounterTable::Update update(counters_, std::move(changes));
+  co_await update.prepare();
+  update.apply();
+  publish_state();
 }
 
 Task<> MapWriter::run_merges() {
@@ -126,7 +158,10 @@ Task<> MapWriter::run_merge_step() {
   RunMerger merger(context_, lookups_, edit);
   std::vector<Frontier> frontiers = co_await merger.move_records(merge, old_roots);
   const std::vector<ChildReference> roots = co_await edit.write_trees(frontiers);
+  CounterTable::Update update(counters_, edit.take_counter_changes());
+  co_await update.prepare();
 
+  update.apply();
   MapRun& target = levels_.runs[merge.target_index];
   for (size_t index = 0; index < roots.size(); ++index) {
     MapRun& run = levels_.runs[merge.target_index + index];
@@ -152,10 +187,10 @@ Task<bool> MapWriter::may_have_pages(std::span<const SummaryEntry> summary) {
   for (std::span<const SummaryEntry> remaining = pages; !remaining.empty();) {
     const size_t count = std::min<size_t>(remaining.size(), context_.settings.step_leaf_count);
     const SegmentPin pin(context_.pool);
-    const std::vector<MapRun> runs = levels_.runs;
-    for (const MapRun& run : runs) {
+    const std::vector<ChildReference> roots = list_roots();
+    for (const ChildReference& root : roots) {
       const std::vector<SummaryEntry> live_pages =
-          co_await find_live_pages(context_, run.root, remaining.first(count));
+          co_await find_live_pages(context_, root, remaining.first(count));
       if (!live_pages.empty()) {
         co_return true;
       }
@@ -173,17 +208,18 @@ Task<> MapWriter::run_relocation_step(std::span<const SummaryEntry> pages) {
   TreeEdit edit(context_, DriveCause::collection);
   std::vector<Frontier> frontiers;
   bool has_live_pages = false;
-  for (const MapRun& run : levels_.runs) {
-    const std::vector<SummaryEntry> live_pages =
-        co_await find_live_pages(context_, run.root, pages);
+  const std::vector<ChildReference> old_roots = list_roots();
+  for (const ChildReference& root : old_roots) {
+    const std::vector<SummaryEntry> live_pages = co_await find_live_pages(context_, root, pages);
     has_live_pages |= !live_pages.empty();
-    co_await rewrite_pages(edit, frontiers.emplace_back(TreeEdit::open_tree(run.root)), live_pages);
+    co_await rewrite_pages(edit, frontiers.emplace_back(TreeEdit::open_tree(root)), live_pages);
   }
   if (has_live_pages) {
     const std::vector<ChildReference> roots = co_await edit.write_trees(frontiers);
-    for (size_t index = 0; index < roots.size(); ++index) {
+    for (size_t index = 0; index < levels_.runs.size(); ++index) {
       levels_.runs[index].root = roots[index];
     }
+    counters_.set_root(roots.back());
     publish_edit(edit);
   }
 }
@@ -191,8 +227,15 @@ Task<> MapWriter::run_relocation_step(std::span<const SummaryEntry> pages) {
 void MapWriter::schedule_merges() {
   begin_due_merges(levels_.runs, context_.settings);
   merge_job_.set_awaited(levels_.runs.size() > max_relaxed_run_count ||
-                         std::ranges::any_of(levels_.runs, &MapRun::must_reach_base));
+                         std::ranges::any_of(levels_.runs, &MapRun::is_awaited));
   condition_.notify();
+}
+
+std::vector<ChildReference> MapWriter::list_roots() const {
+  std::vector<ChildReference> roots;
+  std::ranges::transform(levels_.runs, std::back_inserter(roots), &MapRun::root);
+  roots.push_back(counters_.get_stored().root);
+  return roots;
 }
 
 void MapWriter::publish_edit(TreeEdit& edit) {
@@ -202,8 +245,13 @@ void MapWriter::publish_edit(TreeEdit& edit) {
              runs.end());
   schedule_merges();
   edit.apply();
-  const std::vector<StoredRun> stored_runs(runs.begin(), runs.end());
-  context_.root.publish_section(RootSection::block_map, encode_map_state(stored_runs));
+  publish_state();
+}
+
+void MapWriter::publish_state() {
+  const std::vector<StoredRun> runs(levels_.runs.begin(), levels_.runs.end());
+  context_.root.publish_section(RootSection::block_map,
+                                encode_map_state(runs, counters_.get_stored()));
   DEBUG_ONLY(check_invariants());
 }
 

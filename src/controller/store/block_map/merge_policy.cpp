@@ -3,8 +3,6 @@
 namespace dyad {
 namespace {
 
-constexpr uint64_t typical_leaf_entry_count = 200;
-
 // A discard frees its blocks only when it reaches their entries, so it counts toward a merge. It
 // counts less than as many writes do, because the range may be unmapped already.
 uint64_t get_merge_weight(const MapRun& run, const BlockMapSettings& settings) {

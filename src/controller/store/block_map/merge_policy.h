@@ -8,6 +8,8 @@
 
 namespace dyad {
 
+constexpr uint64_t typical_leaf_entry_count = 200;
+
 // Marks the sources of the merges that are due.
 void begin_due_merges(std::span<MapRun> runs, const BlockMapSettings& settings);
 

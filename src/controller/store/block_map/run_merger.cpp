@@ -50,9 +50,15 @@ Task<> RunMerger::insert_records(const MapSlice& records, Frontier& target) {
   co_await merge_records(records, target, UINT64_MAX);
 }
 
+Task<> RunMerger::insert_base_records(const MapSlice& records, Frontier& target) {
+  is_target_base_ = true;
+  return merge_records(records, target, UINT64_MAX);
+}
+
 Task<std::vector<Frontier>> RunMerger::move_records(MergeRuns merge,
                                                     std::span<const ChildReference> roots) {
   merge_ = merge;
+  is_target_base_ = merge.target_index == 0;
   if (merge.is_for_discards) {
     interval_ = co_await find_large_discards(roots.back());
   }
@@ -124,7 +130,8 @@ Task<> RunMerger::trim_source(Frontier& source, const SourceLeaves& read_leaves)
   const std::span<TreeNode> nodes = std::span(source).subspan(read_leaves.first_index);
   size_t count = 0;
   while (count < leaves.size() && nodes[count].reference.interval.overlaps(interval_)) {
-    edit_.retire_leaf(leaves[count++]);
+    edit_.retire_leaf(leaves[count]);
+    co_await edit_.count_leaf_entries(leaves[count++].records.entries, -1);
   }
   if (count == 0) {
     co_return;
@@ -135,6 +142,7 @@ Task<> RunMerger::trim_source(Frontier& source, const SourceLeaves& read_leaves)
   }
   remainder.append(leaves[count - 1].records.clip({.first = interval_.last + 1}));
   remainder.normalize_ranges();
+  co_await edit_.count_leaf_entries(remainder.entries, 1);
   Frontier trimmed;
   std::ranges::move(std::span(source).first(read_leaves.first_index), std::back_inserter(trimmed));
   co_await edit_.append_leaves(remainder, trimmed);
@@ -172,7 +180,7 @@ Task<> RunMerger::merge_records(const MapSlice& records, Frontier& target,
                                 uint64_t max_leaf_count) {
   if (target.empty()) {
     const MapSlice newer = records.clip({.last = interval_.last});
-    co_await append_merged_leaves(newer, {}, target);
+    co_await append_merged_leaves(newer, {}, {}, target);
     co_return;
   }
   const std::vector<size_t> indexes = co_await select_leaves(records, target, max_leaf_count);
@@ -191,7 +199,8 @@ Task<> RunMerger::merge_records(const MapSlice& records, Frontier& target,
     const MapSlice newer = records.clip(
         {get_assigned_interval(target, index).first,
          std::min(interval_.last, get_assigned_interval(target, index + count - 1).last)});
-    co_await append_merged_leaves(newer, std::span(leaves).subspan(leaf_index, count), output);
+    co_await append_merged_leaves(newer, std::span(leaves).subspan(leaf_index, count),
+                                  std::span(target).subspan(index, count), output);
     index += count;
     leaf_index += count;
   }
@@ -199,15 +208,25 @@ Task<> RunMerger::merge_records(const MapSlice& records, Frontier& target,
 }
 
 Task<> RunMerger::append_merged_leaves(const MapSlice& newer, std::span<const LeafContents> leaves,
-                                       Frontier& output) {
+                                       std::span<TreeNode> nodes, Frontier& output) {
   std::vector<MapEntry> dead_entries;
-  MapSlice records = overlay_slices(newer, join_leaves(leaves), dead_entries);
+  const MapSlice older = join_leaves(leaves);
+  MapSlice records = overlay_slices(newer, older, dead_entries);
   co_await context_.charge_records(records.get_record_count());
   co_await edit_.count_entries(dead_entries, -1);
-  if (merge_ && merge_->target_index == 0) {
+  if (is_target_base_) {
     reduce_tombstones(records, context_.catalog);
+  }
+  if (is_target_base_ && merge_) {
     co_await drop_unreadable_entries(records);
   }
+  // A sweep or a discard leaves most of the leaves that it covers as they are.
+  if (older.ranges.empty() && records == older) {
+    std::ranges::move(nodes, std::back_inserter(output));
+    co_return;
+  }
+  co_await edit_.count_leaf_entries(older.entries, -1);
+  co_await edit_.count_leaf_entries(records.entries, 1);
   for (const LeafContents& leaf : leaves) {
     edit_.retire_leaf(leaf);
   }

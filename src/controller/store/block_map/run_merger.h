@@ -14,6 +14,8 @@ class RunMerger {
 
   // Adds all of `records` to a run that is not the base.
   Task<> insert_records(const MapSlice& records, Frontier& target);
+  // The same for a tree without older ones, which therefore keeps no tombstone.
+  Task<> insert_base_records(const MapSlice& records, Frontier& target);
   // One step of a merge, which moves the lowest of the positions that remain. `roots` are those of
   // its runs. Returns their frontiers.
   Task<std::vector<Frontier>> move_records(MergeRuns merge, std::span<const ChildReference> roots);
@@ -35,8 +37,9 @@ class RunMerger {
   Task<std::vector<size_t>> select_leaves(const MapSlice& records, Frontier& target,
                                           uint64_t max_leaf_count);
   Task<> merge_records(const MapSlice& records, Frontier& target, uint64_t max_leaf_count);
+  // `leaves` are the contents of `nodes`, which it moves to `output` if they do not change.
   Task<> append_merged_leaves(const MapSlice& newer, std::span<const LeafContents> leaves,
-                              Frontier& output);
+                              std::span<TreeNode> nodes, Frontier& output);
   Task<> drop_unreadable_entries(MapSlice& records);
 
   MapContext& context_;
@@ -44,6 +47,7 @@ class RunMerger {
   TreeEdit& edit_;
   MapInterval interval_;            // Of the records that move.
   std::optional<MergeRuns> merge_;  // Unset in a flush.
+  bool is_target_base_ = false;
 };
 
 }  // namespace dyad

@@ -177,6 +177,11 @@ Task<> TreeEdit::count_entries(std::span<const MapEntry> entries, int32_t page_c
   return context_.charge_records(entries.size());
 }
 
+Task<> TreeEdit::count_leaf_entries(std::span<const MapEntry> entries, int64_t sign) {
+  count_versions(entries, sign, context_.catalog, counter_changes_);
+  return context_.charge_records(entries.size() / 2);
+}
+
 void TreeEdit::count_page(BlockAddress address, int32_t page_count) {
   if (!address.is_null()) {
     address.column_index = address.sector_offset = 0;

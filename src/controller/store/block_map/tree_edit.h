@@ -13,6 +13,7 @@
 
 #include "controller/store/block_map/map_context.h"
 #include "controller/store/map_format/page_builder.h"
+#include "controller/store/map_format/version_counters.h"
 
 namespace dyad {
 
@@ -42,6 +43,9 @@ class TreeEdit {
   void retire_leaf(const LeafContents& leaf);
   // Changes the live page counts of the entries' blocks.
   Task<> count_entries(std::span<const MapEntry> entries, int32_t page_count);
+  // Call it with 1 for the entries of the leaves that a run gains, and -1 for those that it loses.
+  Task<> count_leaf_entries(std::span<const MapEntry> entries, int64_t sign);
+  CounterChanges take_counter_changes() { return std::exchange(counter_changes_, {}); }
 
   // Writes the new pages of all frontiers together, and returns their roots. Call it last.
   Task<std::vector<ChildReference>> write_trees(std::span<Frontier> frontiers);
@@ -62,6 +66,7 @@ class TreeEdit {
   // By the bits of an address that has only the segment and its generation.
   absl::flat_hash_map<uint64_t, int32_t> page_count_changes_;
   std::vector<std::pair<uint64_t, int32_t>> sorted_changes_;
+  CounterChanges counter_changes_;
   std::vector<BlockPointer> retired_pages_;
   std::vector<MapPageHandle> written_pages_;
   std::vector<SegmentHold> holds_;

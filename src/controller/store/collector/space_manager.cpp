@@ -27,10 +27,6 @@ constexpr uint64_t uncollectable_segment_count = 6;
 
 constexpr Duration min_sweep_interval = 250ms;
 constexpr Duration sweep_interval_per_segment = 20us;  // A sweep rates every segment.
-// Merges find dead pages late. They run early once this part of the live pages may have died, by
-// discards, or by overwrites in a partition whose victims seem nearly full.
-constexpr uint64_t early_merge_divisor = 16;
-constexpr double early_merge_fill = 0.85;
 
 }  // namespace
 
@@ -56,7 +52,7 @@ void SpaceManager::open(bool is_takeover) {
   update_plan();
   tasks_.spawn(run_collection());
   tasks_.spawn(run_map_relief());
-  tasks_.spawn(run_early_merges());
+  merger_.open();
 }
 
 void SpaceManager::update_plan() {
@@ -74,6 +70,7 @@ void SpaceManager::update_plan() {
   }
   const SpaceInputs inputs = get_inputs();
   plan_ = plan_space(inputs);
+  merger_.note_plan(plan_, std::get<DestageStatistics>(change_mark_));
   admissible_count_ = subtract_saturating(std::max<int64_t>(plan_.headroom_page_count, 0),
                                           count_withheld_pages(plan_time_));
   parts_.destager.set_space_short(needs_early_destage(inputs));
@@ -364,28 +361,6 @@ Task<> SpaceManager::run_map_relief() {
     co_await collector_.release_empty_map_segments();
     co_await context_.condition.sleep_for(
         get_statistics().victim_count > victim_count ? Duration() : store_retry_delay);
-  }
-}
-
-Task<> SpaceManager::run_early_merges() {
-  DestageStatistics merged;
-  const DestageStatistics& present = std::get<DestageStatistics>(change_mark_);
-  for (;;) {
-    co_await context_.condition.wait_until([&] {
-      const uint64_t threshold =
-          plan_.used_page_count / early_merge_divisor + plan_.segment_page_count;
-      const bool seems_full =
-          !context_.assignment.may_grow &&
-          plan_.headroom_page_count<plan_.preferred_headroom_page_count&& static_cast<double>(
-              plan_.used_page_count)> early_merge_fill *
-              static_cast<double>(plan_.allocated_page_count);
-      return present.dropped_family_count != merged.dropped_family_count ||
-             present.discarded_page_count - merged.discarded_page_count >= threshold ||
-             (seems_full && present.inserted_page_count - merged.inserted_page_count >= threshold);
-    });
-    merged = present;
-    co_await parts_.services.map.finish_merges();
-    co_await context_.condition.sleep_for(plan_interval);
   }
 }
 

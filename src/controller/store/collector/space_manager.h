@@ -9,6 +9,7 @@
 //   free, and the pool has had time to transfer a region. That lasts until space is freed or added.
 #pragma once
 
+#include "controller/store/collector/early_merger.h"
 #include "controller/store/collector/segment_collector.h"
 #include "controller/store/collector/space_plan.h"
 #include "controller/store/destage/partition_destager.h"
@@ -97,7 +98,6 @@ class SpaceManager {
   Task<> evacuate_region();
   Task<> sweep_empty_segments();
   Task<> run_map_relief();
-  Task<> run_early_merges();
 
   const Parts parts_;
   const SpaceSettings settings_;
@@ -140,6 +140,7 @@ class SpaceManager {
   uint64_t swept_dead_count_ = 0;
 
   SegmentCollector collector_;
+  EarlyMerger merger_{parts_.services, parts_.segments.get_roots()};
   TaskGroup tasks_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <bitset>
+#include <memory>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,7 @@
 #include "common/format/extent.h"
 #include "common/format/reservation_ids.h"
 #include "common/format/store_geometry.h"
+#include "controller/store/format/family_usage.h"
 #include "controller/store/format/version_assignment.h"
 
 namespace dyad {
@@ -139,6 +141,7 @@ struct PartitionProgress {
   // until an assignment lacks it. A later assignment may grant it again.
   std::vector<Extent> returned_regions;
   uint64_t used_bytes = 0;              // Of pages that count as live, without parity.
+  uint64_t unmerged_bytes = 0;          // About this much of those may have replaced others.
   uint64_t free_bytes = 0;              // Of free segments and unused units, without parity.
   std::optional<WaitCause> wait_cause;  // Of a wait that has lasted for a second.
   DriveSet drives;                      // Of the assignment to which the following refer.
@@ -147,7 +150,8 @@ struct PartitionProgress {
   DriveMask late_drives;
   DriveMask corrupting_drives;
   RebuildProgress rebuild;
-  PartitionScrub last_scrub;  // Of this holder.
+  PartitionScrub last_scrub;                              // Of this holder.
+  std::shared_ptr<const std::vector<FamilyUsage>> usage;  // Null until it is measured.
 
   bool operator==(const PartitionProgress&) const = default;
 };

@@ -125,7 +125,8 @@ struct ChildReference {
   uint8_t filter_block_count = 0;    // 0 if the leaf has no filter.
   uint8_t height = 0;                // 0 for a leaf.
   uint8_t has_large_discards = 0;    // In some leaf.
-  std::array<uint8_t, 5> reserved{};
+  uint8_t has_sweeps = 0;            // Likewise.
+  std::array<uint8_t, 4> reserved{};
 
   bool is_null() const { return pointer.is_null(); }
   // Returns what stands for the subtree if its page cannot be read.

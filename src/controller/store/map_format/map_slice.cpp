@@ -102,9 +102,7 @@ std::vector<MapEntry> reduce_entries(const MapSlice& slice, const VersionCatalog
 
     const size_t row_index = kept_entries.size();
     const auto hides_block = [&](VersionId version_id) {
-      const MapEntry* inherited =
-          find_inherited_entry(EntrySpan(kept_entries).subspan(row_index), version_id, catalog);
-      return (inherited != nullptr && !inherited->is_tombstone()) ||
+      return has_inherited_block(EntrySpan(kept_entries).subspan(row_index), version_id, catalog) ||
              is_lost(lost_ranges, all_versions, position);
     };
     for (const MapEntry& entry : row) {
@@ -210,6 +208,11 @@ MapSlice overlay_slices(const MapSlice& newer, const MapSlice& older,
   result.ranges.insert(result.ranges.end(), newer.ranges.begin(), newer.ranges.end());
   result.normalize_ranges();
   return result;
+}
+
+bool has_inherited_block(EntrySpan row, VersionId version_id, const VersionCatalog& catalog) {
+  const MapEntry* inherited = find_inherited_entry(row, version_id, catalog);
+  return inherited != nullptr && !inherited->is_tombstone();
 }
 
 void reduce_tombstones(MapSlice& slice, const VersionCatalog& catalog) {

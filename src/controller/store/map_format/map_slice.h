@@ -29,6 +29,10 @@ struct MapSlice {
 MapSlice overlay_slices(const MapSlice& newer, const MapSlice& older,
                         std::vector<MapEntry>& dead_entries);
 
+// Returns whether `version_id` reads a block, and no tombstone, among the entries of one position.
+bool has_inherited_block(std::span<const MapEntry> row, VersionId version_id,
+                         const VersionCatalog& catalog);
+
 // Removes what has no effect in the base. A discard remains only as point tombstones where an
 // ancestor has a block, and as a range where it covers a lost range.
 void reduce_tombstones(MapSlice& slice, const VersionCatalog& catalog);

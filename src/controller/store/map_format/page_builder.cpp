@@ -202,6 +202,7 @@ TreeNode encode_parent(std::span<const TreeNode> children) {
     filter_offset_bytes += filter.size();
     reference.max_version_id = std::max(reference.max_version_id, child.max_version_id);
     reference.has_large_discards |= child.has_large_discards;
+    reference.has_sweeps |= child.has_sweeps;
     reference.leaf_count = add_saturating(reference.leaf_count, child.leaf_count);
     reference.discarded_block_count =
         add_saturating(reference.discarded_block_count, child.discarded_block_count);
@@ -236,6 +237,7 @@ TreeNode encode_leaf(const LeafPlan& plan, size_t max_record_count,
   }
   for (const MapRange& range : plan.ranges) {
     shape.add(range);
+    leaf.reference.has_sweeps |= range.kind == RangeKind::sweep ? 1 : 0;
     if (range.kind == RangeKind::discard) {
       leaf.reference.discarded_block_count =
           add_saturating(leaf.reference.discarded_block_count, range.interval.get_length());

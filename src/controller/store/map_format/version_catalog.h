@@ -10,11 +10,12 @@ namespace dyad {
 // The families' trees of versions, as the block map sees them. This base class describes families
 // whose versions form a chain, and of which none is deleted.
 //
-// The map relies on three rules:
+// The map relies on four rules:
 // - A version is in the catalog before the map gets its first write or discard.
 // - A version gets no write or discard after a descendant's first, except when a suffix of the log
 //   is destaged again.
 // - A deletion shows here only once it is published, and a deleted version gets no new child.
+// - The ancestors of a version do not change while the map has one of its entries.
 class VersionCatalog {
  public:
   virtual ~VersionCatalog() = default;

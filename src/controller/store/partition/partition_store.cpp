@@ -201,6 +201,7 @@ Task<> PartitionStore::open_partition() {
   reads_.open();
   destager_.open();
   space_.open(is_takeover);
+  usage_meter_.open();
   rebuilder_.open();
   scrubber_.open();
   for (Store* store : stores_) {
@@ -349,6 +350,9 @@ PartitionProgress PartitionStore::get_progress() {
   progress.drives = context_.assignment.drives;
   progress.rebuild = rebuilder_.get_progress();
   progress.last_scrub = scrubber_.get_last_result();
+  progress.unmerged_bytes =
+      map_.get_statistics().unmerged_leaf_count * typical_leaf_entry_count * page_bytes;
+  progress.usage = usage_meter_.get_usage();
   return progress;
 }
 

@@ -11,6 +11,7 @@
 #include "controller/store/collector/space_manager.h"
 #include "controller/store/partition/lost_block_finder.h"
 #include "controller/store/partition/starvation_detector.h"
+#include "controller/store/partition/usage_meter.h"
 #include "controller/store/reads/host_reads.h"
 #include "controller/store/rebuild/rebuilder.h"
 #include "controller/store/rebuild/scrubber.h"
@@ -110,6 +111,7 @@ class PartitionStore {
   HostReads reads_{services_};
   PartitionDestager destager_;
   SpaceManager space_;
+  UsageMeter usage_meter_{context_, map_, catalog_};
   Rebuilder rebuilder_;
   Scrubber scrubber_{context_,
                      segments_,

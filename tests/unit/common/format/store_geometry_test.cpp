@@ -11,7 +11,8 @@ TEST(StoreGeometry, BoundsUnitsAndRegionsAtEveryDriveSize) {
   for (uint64_t drive_bytes = 32 * mib; drive_bytes <= 32 * tib; drive_bytes += drive_bytes / 3) {
     const StoreGeometry geometry = StoreGeometry::choose(drive_bytes);
     ASSERT_OK(geometry.validate());
-    EXPECT_LE(drive_bytes / geometry.unit_bytes, 1U << 20) << drive_bytes;
+    EXPECT_LE(drive_bytes / geometry.unit_bytes, drive_bytes <= 8 * tib ? 1U << 18 : 1U << 20)
+        << drive_bytes;
     EXPECT_GE(drive_bytes / geometry.get_region_bytes(), 256U) << drive_bytes;
     EXPECT_LE(drive_bytes / geometry.get_region_bytes(), 1024U) << drive_bytes;
   }

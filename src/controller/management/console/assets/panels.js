@@ -42,6 +42,18 @@ export function createNotices(status) {
   ];
 }
 
+function describeSpace({ format_level, pool, capacity_bytes, allocated_bytes }) {
+  if (!(format_level >= 4)) {
+    return { [`Allocated, of ${formatSize(capacity_bytes)}`]: formatSize(allocated_bytes) };
+  }
+  const { usable_bytes, used_bytes, snapshot_bytes, seconds_until_full } = pool;
+  return {
+    [`Used, of ${formatSize(usable_bytes)}`]: formatSize(used_bytes),
+    "By snapshots": formatSize(snapshot_bytes),
+    "Days until full": formatNumber(seconds_until_full && seconds_until_full / 86400),
+  };
+}
+
 export function createFigures(status) {
   const figures = {
     "Tolerated drive failures": formatNumber(status.pool?.tolerated_drive_failures),
@@ -50,7 +62,7 @@ export function createFigures(status) {
     "Longest pause, last 10 s": formatMilliseconds(status.io?.longest_pause_ms),
     [`Dirty, of ${formatSize(status.cache_bytes)}`]: formatSize(status.dirty_bytes),
     "With a single copy": formatSize(status.single_copy_bytes),
-    [`Allocated, of ${formatSize(status.capacity_bytes)}`]: formatSize(status.allocated_bytes),
+    ...describeSpace(status),
   };
   return createDefinitions(figures, { class: "panel" });
 }
@@ -143,11 +155,14 @@ export function createVolumeTable(volumes) {
     createText(volume.name),
     volume.nsid,
     formatSize(volume.size_bytes),
+    formatSize(volume.used_bytes),
+    formatSize(volume.snapshot_bytes),
     volume.owner ?? "none",
     volume.preferred_owner,
     createBadge(volume.state),
   ]);
-  return createTable(["Name", "NSID", "Size", "Owner", "Preferred", "State"], rows);
+  const headings = ["Name", "NSID", "Size", "Used", "Snapshots", "Owner", "Preferred", "State"];
+  return createTable(headings, rows);
 }
 
 function createPathMarkers(host, controller) {

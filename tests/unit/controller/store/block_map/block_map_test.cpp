@@ -321,7 +321,7 @@ TEST(BlockMap, RefusesAMalformedRootSection) {
   fixture.durable_state.map_section.pop_back();
 
   EXPECT_EQ(get_message(fixture.reopen()),
-            "the block map's state_bytes=71 is not that of 1 to 12 runs");
+            "the block map's section_bytes=151 does not match its run_count=1");
 }
 
 }  // namespace

@@ -55,6 +55,7 @@ struct Workload {
   Duration page_interval = 89us;
   uint32_t zipf_percent = 0;  // Of the pages. The others are uniform.
   uint32_t uniform_write_page_count = 1;
+  uint32_t aging_zipf_percent = 0;  // Of the writes that age the pool first.
 };
 
 class CostRun {
@@ -69,7 +70,9 @@ class CostRun {
     for (uint32_t count = 0; count < volume_count; ++count) {
       EXPECT_TRUE(array_.fill_volume(array_.create_volume(volume_page_count_)));
     }
-    write_pages({.page_interval = workload_.page_interval}, 2 * page_count_);
+    write_pages(
+        {.page_interval = workload_.page_interval, .zipf_percent = workload_.aging_zipf_percent},
+        2 * page_count_);
     write_pages(workload_, page_count_);
 
     DriveTrafficByCause start_traffic;
@@ -171,8 +174,10 @@ TEST(AdoptionCost, SavesBytesUnderBulkWrites) {
   EXPECT_LT(compare_adoption_with_rewriting({.uniform_write_page_count = 64}), 0.8);
 }
 
+// Uniform aging would be adopted, and the measurement would pay for the collection of that.
 TEST(AdoptionCost, AddsFewBytesUnderZipfWrites) {
-  EXPECT_LT(compare_adoption_with_rewriting({.zipf_percent = 100}), 1.05);
+  EXPECT_LT(compare_adoption_with_rewriting({.zipf_percent = 100, .aging_zipf_percent = 100}),
+            1.05);
 }
 
 }  // namespace

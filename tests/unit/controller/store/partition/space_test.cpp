@@ -89,6 +89,23 @@ TEST(PartitionSpace, FreesAFamilyThatWasDeletedWithoutAHolder) {
   EXPECT_TRUE(array.verify_volumes());
 }
 
+TEST(PartitionSpace, MeasuresAVolumeExactlyOnceIdleAndRightAfterATakeover) {
+  ModelArray array(1, growing_pool);
+  ModelArray::Volume& volume = array.create_volume(1000);
+  ASSERT_TRUE(array.fill_volume(volume));
+  ASSERT_TRUE(array.overwrite_pages(volume, 500));
+  ASSERT_EQ(array.write(volume, SectorRange::of_pages(10, 30), WriteKind::discard),
+            WriteOutcome::appended);
+  ASSERT_TRUE(array.wait_until_clean());
+  const auto is_exact = [&] {
+    const auto usage = array.get_store().get_progress().usage;
+    return usage != nullptr && usage->at(0).volumes.at(0).referenced_bytes == 970 * page_bytes;
+  };
+  EXPECT_TRUE(array.fixture.run_until(is_exact, 7s));
+  array.take_over();
+  EXPECT_TRUE(array.fixture.run_until(is_exact, 1s));
+}
+
 TEST(PartitionSpace, BoundsDeadPagesByWhatTheFileSystemHasFree) {
   constexpr uint64_t volume_bytes = 1000 * page_bytes;
   ModelArray array(1, growing_pool);

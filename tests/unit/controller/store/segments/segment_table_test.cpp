@@ -512,6 +512,16 @@ TEST(SegmentTable, ChoosesNoNearlyFullVictimWithUnitOnFailedDrive) {
 }
 
 // The counts of a merge exceed the section, and the table needs two directory pages.
+TEST(SegmentTable, PagesOfAPoolWithAUsable200TebibytesFit90Mebibytes) {
+  // Without one drive, the parity, and the fifth that the collector keeps.
+  constexpr uint64_t max_drive_bytes = 200 * tib / (drive_count - 1) * 12 / 10 * 5 / 4;
+  for (uint64_t drive_bytes = max_drive_bytes; drive_bytes > gib; drive_bytes -= drive_bytes / 16) {
+    const uint64_t segment_count = drive_bytes / StoreGeometry::choose(drive_bytes).unit_bytes *
+                                   drive_count / max_column_count;
+    EXPECT_LT(get_entry_page_index(segment_count) * sizeof(TablePage), 90 * mib) << drive_bytes;
+  }
+}
+
 TEST(SegmentTable, KeepsCountsOfLargeTableAndChoosesVictimsWithFewScans) {
   constexpr uint32_t segment_count = 1 << 14;
   SegmentArray array(make_assignment(full_geometry, 34));
