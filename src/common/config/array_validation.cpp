@@ -1,5 +1,6 @@
 // Checks a configuration that was read from the drives. The syntax of names is not checked here, so
 // that later firmware can accept more names without a new format level.
+#include <algorithm>
 #include <set>
 
 #include "common/config/array_config.h"
@@ -144,6 +145,10 @@ class ConfigValidator {
     RETURN_IF_ERROR(add_context("store", validate_store(config_, drive_bytes_)));
     for (const wire::VolumeConfig& volume : config_.volumes()) {
       RETURN_IF_ERROR(add_context("volume " + volume.name(), add_volume(volume)));
+    }
+    if (config_.has_store() &&
+        !std::ranges::is_sorted(config_.volumes(), {}, &wire::VolumeConfig::id)) {
+      return make_input_error("the volumes are not in ascending order of ID");
     }
     for (const uint32_t nsid : config_.released_nsids()) {
       RETURN_IF_ERROR(add_context("released_nsids", add_nsid(nsid)));

@@ -149,17 +149,22 @@ Status check_new_feature_use(const wire::ArrayConfig& before, const wire::ArrayC
 
 Status check_features_unused(const wire::ArrayConfig& config, uint32_t level) {
   std::string uses;
+  std::string remedies;
   for (const FeatureDefinition& definition : feature_definitions) {
     const Users users =
         definition.format_level > level ? list_users(config, definition.feature) : Users();
     if (!users.empty()) {
       uses += fmt::format("{}{} ({}{})", uses.empty() ? "" : ", ", definition.name, *users.begin(),
                           users.size() > 1 ? fmt::format(" and {} more", users.size() - 1) : "");
+      remedies += definition.remedy.empty()
+                      ? ""
+                      : fmt::format("; for {}, {}", definition.name, definition.remedy);
     }
   }
   if (!uses.empty()) {
     return make_error(StatusCode::kFailedPrecondition,
-                      "format level {} lacks features that are in use: {}", level, uses);
+                      "format level {} lacks features that are in use: {}{}", level, uses,
+                      remedies);
   }
   return {};
 }

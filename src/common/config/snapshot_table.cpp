@@ -12,6 +12,14 @@ uint64_t decode_number(std::string_view key, size_t index = 0) {
   return decode_record_key(key, index).value_or(0);
 }
 
+std::vector<uint64_t> list_ids_in_range(const RecordSet& records, const RecordRange& range) {
+  std::vector<uint64_t> snapshot_ids;
+  for (const KeyedRecord& record : records.list_records(RecordTable::snapshots, range)) {
+    snapshot_ids.push_back(decode_number(record.key));
+  }
+  return snapshot_ids;
+}
+
 std::vector<KeyedRecord> list_volume_records(const RecordSet& records, VolumeId volume_id) {
   return records.list_records(RecordTable::snapshot_versions,
                               make_prefix_range(encode_record_key({volume_id})));
@@ -61,13 +69,12 @@ bool is_snapshot_name_used(const RecordSet& records, std::string_view name) {
 
 std::vector<uint64_t> list_snapshot_ids(const RecordSet& records, uint64_t min_id,
                                         uint32_t max_count) {
-  std::vector<uint64_t> snapshot_ids;
-  for (const KeyedRecord& record :
-       records.list_records(RecordTable::snapshots,
-                            {.begin_key = encode_record_key({min_id}), .max_count = max_count})) {
-    snapshot_ids.push_back(decode_number(record.key));
-  }
-  return snapshot_ids;
+  return list_ids_in_range(records,
+                           {.begin_key = encode_record_key({min_id}), .max_count = max_count});
+}
+
+std::vector<uint64_t> list_latest_snapshot_ids(const RecordSet& records, uint32_t max_count) {
+  return list_ids_in_range(records, {.max_count = max_count, .is_descending = true});
 }
 
 std::vector<uint64_t> list_volume_snapshot_ids(const RecordSet& records, VolumeId volume_id) {

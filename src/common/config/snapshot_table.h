@@ -31,6 +31,9 @@ std::vector<uint64_t> list_snapshot_ids(const RecordSet& records, uint64_t min_i
 std::vector<uint64_t> list_volume_snapshot_ids(const RecordSet& records, VolumeId volume_id);
 std::vector<uint32_t> list_snapshot_versions(const RecordSet& records, VolumeId volume_id);
 
+// Returns the newest first.
+std::vector<uint64_t> list_latest_snapshot_ids(const RecordSet& records, uint32_t max_count);
+
 struct SnapshotExpiry {
   uint64_t snapshot_id = 0;
   uint64_t expiry_time_us = 0;

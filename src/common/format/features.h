@@ -43,6 +43,7 @@ struct FeatureDefinition {
   Feature feature;
   uint32_t format_level;
   std::string_view name;
+  std::string_view remedy;  // What ends its use, for a rollback.
 };
 
 // In the order of Feature.
@@ -65,10 +66,11 @@ constexpr auto feature_definitions = std::to_array<FeatureDefinition>({
     {Feature::store, 4, "the log-structured store"},
     {Feature::read_only_mappings, 4, "read-only mappings"},
     {Feature::unit_reservations, 4, "SCSI RESERVE"},
-    {Feature::snapshots, 4, "snapshots"},
-    {Feature::snapshot_schedules, 4, "snapshot schedules"},
-    {Feature::deleted_volumes, 4, "deleted volumes"},
-    {Feature::read_only_clones, 4, "read-only clones"},
+    {Feature::snapshots, 4, "snapshots", "run 'dyad snapshot delete', once any lock has expired"},
+    {Feature::snapshot_schedules, 4, "snapshot schedules", "run 'dyad schedule delete'"},
+    {Feature::deleted_volumes, 4, "deleted volumes",
+     "run 'dyad volume delete --now' or 'dyad volume undelete'"},
+    {Feature::read_only_clones, 4, "read-only clones", "run 'dyad volume delete --now'"},
     {Feature::encrypted_cache, 4, "the encrypted saved cache"},
     {Feature::limited_tokens, 4, "provisioners and tokens that expire"},
     {Feature::imported_certificate, 4, "an imported certificate"},

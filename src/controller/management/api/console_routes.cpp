@@ -35,6 +35,7 @@ HttpsServer::Handler allow_cross_origin_requests(HttpsServer::Handler handler) {
       response.http_status = 204;
       response.headers = {
           {"Access-Control-Allow-Headers", fmt::format("Authorization, {}", request_id_header)},
+          {"Access-Control-Allow-Methods", "DELETE"},
           {"Access-Control-Max-Age", "3600"}};
     } else {
       response = handler(request);

@@ -1,6 +1,7 @@
 // Debian has prometheus-cpp only as a shared library, and a firmware image must boot with the
 // libraries that the previous release needed. So this file writes the text format itself.
 #include "controller/management/api/metrics.h"
+#include "common/config/snapshot_rules.h"
 
 #include <absl/strings/str_replace.h>
 
@@ -313,6 +314,21 @@ void add_volume_metrics(MetricWriter& writer, const ArrayView& view) {
   }
 }
 
+void add_snapshot_metrics(MetricWriter& writer, const ArrayView& view) {
+  const wire::StoreConfig& store = view.config->store();
+  writer.add_metric("snapshots", "Snapshots, counted once for each of their volumes.",
+                    count_snapshots(*view.config));
+  writer.add_metric("deleted_volumes", "Volumes that can be undeleted.",
+                    store.deleted_volumes_size());
+  writer.add_metric("early_expiries_total",
+                    "Snapshots and deleted volumes that a nearly full pool has erased.",
+                    store.early_expiries().count());
+  writer.begin_family("volume_snapshots", "Snapshots that include the volume.");
+  for (const wire::VolumeConfig& volume : view.config->volumes()) {
+    writer.add_sample(format_label("volume", volume.name()), volume.snapshot_count());
+  }
+}
+
 void add_path_metrics(MetricWriter& writer, const ArrayView& view) {
   writer.begin_family("host_paths", "Live paths from the host to this controller.");
   for (const wire::HostConfig& host : view.config->hosts()) {
@@ -362,6 +378,7 @@ std::string format_metrics(const MetricSources& sources) {
   add_io_metrics(writer, {.bucket_factor = 2, .counters_by_labels = {{"", &statistics.total}}});
   add_volume_metrics(writer, view);
   add_io_metrics(writer, make_scope("volume", view.config->volumes(), statistics.volumes));
+  add_snapshot_metrics(writer, view);
   add_path_metrics(writer, view);
   add_io_metrics(writer, make_scope("host", view.config->hosts(), statistics.hosts));
   return writer.take_text();

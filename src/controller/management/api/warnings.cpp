@@ -169,6 +169,7 @@ upgrade::Obstacles find_warnings(const ArrayView& view) {
   check_store_commits(view, warnings);
   check_pathless_hosts(view, warnings);
   check_drive_space(view, warnings);
+  add_snapshot_warnings(view, warnings);
   check_clocks(view, warnings);
   for (const Slot slot : all_slots) {
     check_controller(view, slot, warnings);

@@ -7,14 +7,6 @@
 namespace dyad::telemetry {
 namespace {
 
-// `occurrence` tells the event from others with the same message.
-void record_shared_event(std::string_view kind, const std::string& message, bool is_warning,
-                         uint64_t occurrence, EventLog& events) {
-  wire::Event event = events.make_event(kind, message, is_warning);
-  event.set_id(compute_crc64(view_bytes(fmt::format("{} {}", message, occurrence))));
-  events.merge_event(std::move(event));
-}
-
 // It rises with each failure, abandonment and replacement.
 uint64_t count_drive_changes(const wire::StoreConfig& store) {
   uint64_t change_count = 0;
@@ -60,6 +52,13 @@ void record_scrub_result(const wire::StoreConfig& store, EventLog& events) {
 }
 
 }  // namespace
+
+void record_shared_event(std::string_view kind, const std::string& message, bool is_warning,
+                         uint64_t occurrence, EventLog& events) {
+  wire::Event event = events.make_event(kind, message, is_warning);
+  event.set_id(compute_crc64(view_bytes(fmt::format("{} {}", message, occurrence))));
+  events.merge_event(std::move(event));
+}
 
 void record_drive_events(const wire::StoreConfig& previous, const wire::StoreConfig& store,
                          EventLog& events) {

@@ -1,6 +1,7 @@
 #include "controller/management/telemetry/view_events.h"
 
 #include "controller/management/telemetry/drive_events.h"
+#include "controller/management/telemetry/snapshot_events.h"
 #include "controller/management/upgrade/upgrade_status.h"
 
 namespace dyad::telemetry {
@@ -60,6 +61,7 @@ void record_view_changes(const ArrayView& previous, const ArrayView& view, Event
         events.make_event("drain", is_drained(view) ? "The drain began" : "The drain ended"));
   }
   record_drive_events(previous.config->store(), view.config->store(), events);
+  record_snapshot_events(*previous.config, *view.config, events);
   if (get_upgrade_step_id(view) != get_upgrade_step_id(previous)) {
     events.merge_event(make_upgrade_event(view, events));
   }

@@ -1,4 +1,4 @@
-// The console of one array: sign-in, polling and the upgrade commands.
+// The console of one array: sign-in, polling and the commands.
 
 import { createCharts } from "./charts.js";
 import { ArrayClient } from "./client.js";
@@ -10,9 +10,11 @@ import {
   setContent,
 } from "./dom.js";
 import * as panels from "./panels.js";
+import * as snapshots from "./snapshots.js";
 
 const refreshIntervalMs = 1000;
 const partnerCheckIntervalMs = 5000;
+const snapshotRefreshIntervalMs = 5000;
 const timelineDurationMs = 300_000;
 const tokenKey = "dyad-token";
 
@@ -34,7 +36,7 @@ function setToken(token) {
   main.hidden = true;
   getElement("sign-in").hidden = session !== null;
   getElement("sign-out").hidden = session === null;
-  for (const id of ["state", "source", "connection-error", "command-error"]) {
+  for (const id of ["state", "source", "connection-error", "command-error", "snapshot-error"]) {
     setContent(id);
   }
 }
@@ -47,6 +49,17 @@ function renderUpgrade(upgrade, isReadOnly) {
   getElement("pause").disabled = isReadOnly || !upgrade.in_progress || upgrade.paused;
   getElement("resume").disabled = isReadOnly || !canResume;
   getElement("rollback").disabled = isReadOnly || !canRollBack;
+}
+
+function renderSnapshots(lists, matchesFilter, isReadOnly) {
+  getElement("data-protection").hidden = !lists;
+  if (lists) {
+    const [latest, schedules, deletedVolumes] = lists.map((list) => list.filter(matchesFilter));
+    setContent("snapshots", snapshots.createSnapshotTable(latest, isReadOnly));
+    setContent("schedules", snapshots.createScheduleTable(schedules));
+    setContent("deleted-volumes", snapshots.createDeletedVolumeTable(deletedVolumes, isReadOnly));
+    getElement("take-snapshot").querySelector("button").disabled = isReadOnly;
+  }
 }
 
 function renderSession() {
@@ -69,6 +82,7 @@ function renderSession() {
   setContent("volumes", panels.createVolumeTable(status.volumes.filter(matchesFilter)));
   const hosts = status.hosts.filter(matchesFilter);
   setContent("hosts", panels.createHostTable(hosts, status.controllers));
+  renderSnapshots(session.snapshotLists, matchesFilter, role === "read-only");
   setContent("connection-error");
   main.hidden = main.inert = false;
 }
@@ -100,6 +114,22 @@ function mergeSamples(known, received) {
   return [...known.filter(isOlder), ...received];
 }
 
+async function updateSnapshotLists(target) {
+  if (target.status.format_level < 4) {
+    target.snapshotLists = null;
+  } else if (!(performance.now() < target.snapshotRefreshTimeMs)) {
+    target.snapshotRefreshTimeMs = performance.now() + snapshotRefreshIntervalMs;
+    const [latest, schedules, deleted] = await Promise.all(
+      [`snapshots?latest=${snapshots.listedSnapshotCount}`, "schedules", "deleted-volumes"].map(
+        (path) => target.client.fetchOptionalDocument(`/v1/${path}`),
+      ),
+    );
+    if (latest && schedules && deleted) {
+      target.snapshotLists = [latest.snapshots, schedules.schedules, deleted.volumes];
+    }
+  }
+}
+
 async function updateSession(target) {
   const { client, commandFailure } = target;
   target.status = await client.fetchStatus();
@@ -115,6 +145,7 @@ async function updateSession(target) {
   ]);
   target.samples = mergeSamples(target.samples, timeline?.samples ?? []);
   target.events = log?.events ?? target.events;
+  await updateSnapshotLists(target);
   target.role ??= (await client.fetchOptionalDocument("/v1/ping"))?.role ?? null;
 }
 
@@ -169,6 +200,29 @@ async function sendUpgradeCommand(command, displayedUpgrade = session.status.upg
   }
 }
 
+async function sendSnapshotCommand({ path, method, body }) {
+  const target = session;
+  setContent("snapshot-error");
+  try {
+    await target.client.sendChange(path, method, body);
+  } catch (error) {
+    setContent("snapshot-error", createNotice("error", "The command failed:", error.message));
+  }
+  target.snapshotRefreshTimeMs = 0;
+}
+
+getElement("take-snapshot").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const { snapshot, volumes } = event.target.elements;
+  const body = { name: snapshot.value.trim(), volumes: volumes.value.match(/[^\s,]+/g) };
+  sendSnapshotCommand({ path: "/v1/snapshots", body });
+});
+getElement("data-protection").addEventListener("click", ({ target: { dataset } }) => {
+  const request = dataset.command && snapshots.askForRequest(dataset);
+  if (request) {
+    sendSnapshotCommand(request);
+  }
+});
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   setToken(getElement("token").value.trim());

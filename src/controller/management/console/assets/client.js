@@ -69,11 +69,11 @@ export class ArrayClient {
   }
 
   // Every attempt has the same key, so the change is applied at most once.
-  async sendChange(path) {
+  async sendChange(path, method = "POST", body = undefined) {
     const headers = { "Idempotency-Key": crypto.randomUUID() };
     for (const origin of this.origins) {
       try {
-        return (await this.#sendRequest(origin, "POST", path, headers)).body;
+        return (await this.#sendRequest(origin, method, path, headers, body)).body;
       } catch (error) {
         if (!isTransient(error)) {
           throw error;
@@ -83,9 +83,10 @@ export class ArrayClient {
     throw new Error("No controller confirmed it, but it may have been applied.");
   }
 
-  async #sendRequest(origin, method, path, headers = {}) {
+  async #sendRequest(origin, method, path, headers = {}, requestBody = undefined) {
     const response = await fetch(origin + path, {
       method,
+      body: JSON.stringify(requestBody),
       headers: { Authorization: `Bearer ${this.#token}`, ...headers },
       credentials: "omit",
       signal: AbortSignal.timeout(method === "GET" ? queryTimeoutMs : changeTimeoutMs),

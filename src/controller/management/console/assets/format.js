@@ -18,6 +18,12 @@ export function formatSize(byteCount) {
   return `${formatNumber(byteCount / 1024 ** exponent)} ${units[exponent]}`;
 }
 
+export function formatDuration(seconds) {
+  const units = Object.entries({ d: 86400, h: 3600, min: 60, s: 1 });
+  const [unit, unitSeconds] = units.find(([, length]) => seconds % length === 0);
+  return `${seconds / unitSeconds} ${unit}`;
+}
+
 // Takes the progress of a resync or a rebuild.
 export function formatRateAndEta({ bytes_per_second, eta_seconds }) {
   const eta = eta_seconds === null ? "unknown" : `${formatNumber(eta_seconds)} s`;
