@@ -263,8 +263,7 @@ paths:
     post:
       summary: Create a volume with the contents of a snapshot of this one, or with its current contents
       description: It waits for those contents to be destaged. After a 503, repeat the request.
-      x-example-status: 404
-      parameters: [{name: volume, in: path, required: true, schema: {type: string}, example: orders}, *key]
+      parameters: [*volume, *key]
       requestBody:
         content:
           application/json:
@@ -310,8 +309,7 @@ paths:
                 volumes: {type: array, items: {type: string}}
                 retention_seconds: {type: integer, description: "Without it, the snapshot never expires."}
                 locked: {type: boolean}
-            example: {name: nightly, volumes: [orders, wal], retention_seconds: 604800}
-      x-example-status: 404
+            example: {name: nightly, volumes: [vol1, vol2], retention_seconds: 604800}
       responses: &snapshot_responses
         "200":
           description: The snapshot.
@@ -326,17 +324,14 @@ paths:
     parameters: [&snapshot {name: snapshot, in: path, required: true, schema: {type: string}, example: nightly}]
     get:
       summary: Get a snapshot
-      x-example-status: 404
       responses: *snapshot_responses
     delete:
       summary: Delete a snapshot that is not locked
-      x-example-status: 404
       parameters: [*key]
       responses: *deletion_responses
   /v1/snapshots/{snapshot}/restore:
     post:
       summary: Begin to return volumes to a snapshot
-      x-example-status: 404
       description: >-
         The restore has ended once `restoring` is false for any of its volumes. Without `force`, it
         is refused while a host that maps one is connected. After a 503, repeat the request.
@@ -390,8 +385,7 @@ paths:
                 interval_seconds: {type: integer}
                 retention_seconds: {type: integer}
                 locked: {type: boolean}
-            example: {name: hourly, volumes: [orders], interval_seconds: 3600, retention_seconds: 86400}
-      x-example-status: 404
+            example: {name: hourly, volumes: [vol1], interval_seconds: 3600, retention_seconds: 86400}
       responses:
         "200":
           description: The schedule.
@@ -400,7 +394,6 @@ paths:
   /v1/schedules/{schedule}:
     delete:
       summary: Delete a schedule, but not its snapshots
-      x-example-status: 404
       parameters: [{name: schedule, in: path, required: true, schema: {type: string}, example: hourly}, *key]
       responses: *deletion_responses
   /v1/volumes/{volume}/resize:

@@ -146,6 +146,34 @@ def test_console_shows_hostile_names_as_text(lab, browser):
     browser.save_screenshot("injected-names")
 
 
+def test_console_takes_restores_and_deletes_snapshots_and_undeletes_a_volume(lab, browser):
+    lab.create()
+    lab.run_command("schedule", "create", "daily", "vol3", "--every=1d", "--retain=7d", "--locked")
+    lab.run_command("volume", "delete", "vol4")
+    browser.sign_in(lab, read_token(lab))
+    browser.wait_for_text("#schedules", "7 d, locked")
+    browser.find_element("#take-snapshot [name=snapshot]").send_keys("pair")
+    browser.find_element("#take-snapshot [name=volumes]").send_keys("vol1 vol2\n")
+    browser.wait_for_text("#snapshots", "vol1, vol2")
+    assert not browser.find_element("[data-command=delete][data-target='daily.1']").is_enabled()
+
+    browser.find_element("[data-command=clone][data-target='vol1@pair']").click()
+    browser.driver.switch_to.alert.accept()
+    browser.driver.switch_to.alert.send_keys("copy")
+    browser.driver.switch_to.alert.accept()
+    browser.wait_for_text("#volumes", "copy")
+    browser.find_element("[data-command=restore][data-target=pair]").click()
+    browser.driver.switch_to.alert.accept()
+    browser.wait_for_text("#snapshots", "before-restore.1")
+    browser.save_screenshot("snapshots")
+
+    browser.find_element("[data-command=delete][data-target=pair]").click()
+    browser.driver.switch_to.alert.accept()
+    wait_until(lambda: "pair" not in browser.list_texts("#snapshots .text"), "the deletion")
+    browser.find_element("[data-command=undelete]").click()
+    browser.wait_for_text("#volumes", "vol4")
+
+
 def test_console_shows_nothing_for_a_wrong_token(lab, browser):
     lab.create()
     browser.sign_in(lab, "0" * 64)
