@@ -130,6 +130,13 @@ class Lab:
         """Runs `dyad --array DIRECTORY ARGUMENTS`."""
         return run_program(DYAD, "--array", self.directory, *arguments, check=check)
 
+    def run_script(self, script, variables=None, **options):
+        """Runs shell commands of the manual, with DYAD_ARRAY set. options are run_program's."""
+        path = f"{DYAD.parent}:{os.environ['PATH']}"
+        environment = os.environ | {"PATH": path, "DYAD_ARRAY": str(self.directory)}
+        environment |= variables or {}
+        return run_program("bash", "-eo", "pipefail", "-c", script, env=environment, **options)
+
     def run_json(self, *arguments):
         """Runs a command with --json, and returns its parsed output."""
         return json.loads(self.run_command(*arguments, "--json").stdout)

@@ -23,6 +23,7 @@ from lab_harness import (
     run_program,
     wait_until,
 )
+from manual_harness import read_code_blocks
 from package.machine import CONTROLLER_UNIT, ENCLOSURE_UNIT, Machine, MachineUnavailableError
 from upgrade_harness import wait_for_components
 
@@ -128,7 +129,7 @@ class InstalledArray(Lab):
 
 @pytest.fixture
 def array(tmp_path, create_machine):
-    return InstalledArray(tmp_path / "array", {name: create_machine() for name in NODE_NAMES})
+    return InstalledArray(tmp_path / "ledger-01", {name: create_machine() for name in NODE_NAMES})
 
 
 def get_error(result):
@@ -229,12 +230,18 @@ def test_initialization_refuses_a_tmpfs(array):
     array.initialize()
 
 
+def test_initialization_refuses_drives_without_usable_capacity(array):
+    array.file.write_text(array.file.read_text().replace('"32MiB"', '"8GiB"'))
+    assert "no usable capacity" in get_error(run_program(DYAD, "init", array.file, check=False))
+    assert list(array.directory.iterdir()) == [array.file]
+
+
 def test_initialization_refuses_firmware_that_cannot_read_the_level(array, package, tmp_path):
     machine = array.machines["a"]
     image = make_outdated_image(tmp_path, max_format_level=2)
     shutil.copyfile(image, machine.get_path("/usr/lib/dyad/firmware/current.img"))
     error = get_error(run_program(DYAD, "init", array.file, "--timeout=0s", check=False))
-    assert "cannot read the new array's format level 3" in error
+    assert "cannot read the new array's format level 4" in error
     assert not machine.get_path("/etc/dyad/secret").exists()
 
     machine.install_package(package)
@@ -316,16 +323,22 @@ def install_previous_programs(array, package, directory):
         array.wait_for_state("redundant")
 
 
-def kill_package_step_during_a_drain(array, package):
-    """The step kills its own command, in place of the restart of controller a's service."""
-    shell = array.machines["a"].remote_shell
-    script = 'case "$*" in *"restart dyad-controller"*) kill -KILL $PPID;; *) exec "$@";; esac'
-    array.machines["a"].remote_shell = ["sh", "-c", script, "sh", *shell]
+def kill_command_at(array, node_name, remote_text, *arguments):
+    """Runs `dyad ARGUMENTS`, which is killed in place of its remote command with remote_text."""
+    machine = array.machines[node_name]
+    shell = machine.remote_shell
+    script = f'case "$*" in *"{remote_text}"*) kill -KILL $PPID;; *) exec "$@";; esac'
+    machine.remote_shell = ["sh", "-c", script, "sh", *shell]
     array.write_array_file()
-    result = array.run_command("upgrade", "package", package, array.file, check=False)
-    array.machines["a"].remote_shell = shell
+    result = array.run_command(*arguments, check=False)
+    machine.remote_shell = shell
     array.write_array_file()
     assert result.returncode == -signal.SIGKILL, result.stderr
+
+
+def kill_package_step_during_a_drain(array, package):
+    command = ["upgrade", "package", package, array.file]
+    kill_command_at(array, "a", "restart dyad-controller", *command)
     assert array.get_status()["controllers"][0]["drained"]
 
 
@@ -336,7 +349,7 @@ def test_fleet_upgrade_runs_the_package_step_once(array, package, tmp_path, is_f
         return run_program(DYAD, "fleet", "upgrade", image, "--package", package, *flags)
 
     inventory = tmp_path / "fleet.toml"
-    inventory.write_text('[[array]]\nname = "ledger-01"\nprofile = "array/profile.toml"\n')
+    inventory.write_text('[[array]]\nname = "ledger-01"\nprofile = "ledger-01/profile.toml"\n')
     array.initialize()
     install_previous_programs(array, package, tmp_path)
     if is_firmware_upgraded:
@@ -401,6 +414,48 @@ def test_failed_rotation_neither_prevents_a_boot_nor_admits_a_skipped_controller
     run_program(DYAD, "secret", "rotate", array.file)
 
 
+@pytest.mark.duration(seconds=20)
+@pytest.mark.parametrize("step", ["stage-secret", "commit-secret"])
+def test_rotation_survives_a_power_loss_before_each_step(array, step):
+    array.initialize()
+    history = array.run_job("write", "rw=write bs=64k size=1m", HOST_FLAG)
+    for node_name in reversed(NODE_NAMES):
+        kill_command_at(array, node_name, step, "secret", "rotate", array.file)
+        array.cycle_power()
+        array.wait_until_balanced()
+        array.verify_data(history)
+
+    run_program(DYAD, "secret", "rotate", array.file)
+    secret = (array.directory / "secret").read_text()
+    for machine in array.machines.values():
+        assert [path.read_text() for path in machine.get_path("/etc/dyad").glob("secret*")] == [
+            secret
+        ]
+    array.cycle_power()
+    array.wait_until_balanced()
+    array.verify_data(history)
+
+
+@pytest.mark.parametrize("is_rotation_interrupted", [False, True])
+def test_runbook_replaces_both_controllers(array, create_machine, is_rotation_interrupted):
+    array.initialize()
+    history = array.run_job("write", "rw=randwrite bs=4k size=1m iodepth=8", HOST_FLAG)
+    if (
+        is_rotation_interrupted
+    ):  # Only the new secret decrypts the keys, and only b has committed it.
+        kill_command_at(array, "a", "commit-secret", "secret", "rotate", array.file)
+    for machine in array.controllers:
+        machine.cut_power()
+    array.machines |= {slot: create_machine() for slot in "ab"}
+    array.write_array_file()
+
+    (script,) = read_code_blocks("runbooks", "Replace both controllers")
+    result = array.run_script(script, cwd=array.directory.parent)
+
+    assert "Array ledger-01 is redundant" in result.stdout
+    array.verify_data(history)
+
+
 def test_repeated_enrollment_rotates_the_secret_after_a_timeout(array):
     array.initialize()
     secret = (array.directory / "secret").read_text()
@@ -434,7 +489,7 @@ def test_firmware_is_reinstalled_beside_a_spare_that_cannot_read_the_format_leve
     array.machines["a"].run_program("systemctl", "stop", CONTROLLER_UNIT)
     array.machines["b"].run_program("sh", "-ec", script)
     wait_until(
-        lambda: "cannot read format level 3" in array.run_command("status", check=False).stdout,
+        lambda: "cannot read format level 4" in array.run_command("status", check=False).stdout,
         "the spare's status",
     )
     array.machines["a"].run_program("rm", "-r", "/var/lib/dyad/firmware")
@@ -501,6 +556,8 @@ def test_declared_batteries_survive_reboots_and_their_failure_is_reported(array)
 
 def test_default_installation_loses_nothing_in_a_power_loss_of_all_machines(array):
     array.initialize()
+    status = array.get_status()
+    assert (status["format_level"], status["pool"]["tolerated_drive_failures"]) == (4, 2)
     history = array.run_job("write", "rw=randwrite bs=4k size=1m iodepth=8", HOST_FLAG)
     array.cycle_power()
     array.wait_until_balanced()
@@ -511,7 +568,7 @@ def test_initialization_uses_only_blank_block_devices(array, tmp_path, request):
     def attach_device(name, sector_bytes, contents=b""):
         with (tmp_path / name).open("wb") as file:
             file.write(contents)
-            file.truncate(256 << 20)
+            file.truncate(1 << 30)
         flags = ["--find", "--show", f"--sector-size={sector_bytes}"]
         device = run_program("/sbin/losetup", *flags, tmp_path / name).stdout.strip()
         request.addfinalizer(lambda: run_program("/sbin/losetup", "--detach", device))
@@ -524,12 +581,17 @@ def test_initialization_uses_only_blank_block_devices(array, tmp_path, request):
     attach_device("used", 512, b"ledger")
     devices = 'drive_devices = ["/srv/small-sectors", "/srv/used"]'
     array.file.write_text(array.file.read_text().replace('drive_size = "1GiB"', devices))
+    assert "set parity = 0" in get_error(run_program(DYAD, "init", array.file, check=False))
+    assert list(array.directory.iterdir()) == [array.file]
+    array.file.write_text(array.file.read_text().replace(devices, f"{devices}\nparity = 0"))
     assert "/srv/used holds data" in get_error(run_program(DYAD, "init", array.file, check=False))
     with (tmp_path / "used").open("rb") as file:
         assert file.read(8) == b"ledger\0\0"
 
     array.file.write_text(array.file.read_text().replace("/srv/used", "/srv/large-sectors"))
     array.initialize()
+    status = array.get_status()
+    assert (status["format_level"], status["pool"]["parity"]) == (4, 0)
     history = array.run_job("write", "rw=write bs=128k", HOST_FLAG)
     array.wait_until_hosts_have_left()
     array.run_command("shutdown")

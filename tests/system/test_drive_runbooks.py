@@ -1,6 +1,5 @@
 """Runs the commands of docs/drive-runbooks.md as they are written, and checks what it quotes."""
 
-import os
 import re
 from contextlib import contextmanager
 
@@ -10,7 +9,7 @@ from lab_harness import DYAD, run_program, wait_until
 from manual_harness import read_code_blocks, read_section
 
 PAGE = "drive-runbooks"
-OPTIONS = {"format_level": 4, "drive_size": "256MiB", "volumes": 1, "cache_size": "16MiB"}
+OPTIONS = {"drive_size": "256MiB", "volumes": 1, "cache_size": "16MiB"}
 
 
 class Operator:
@@ -31,13 +30,9 @@ class Operator:
 
     def run_block(self, index=0, expected_exit_code=0):
         """Returns the output of one code block of the current section."""
-        environment = os.environ | {
-            "PATH": f"{DYAD.parent}:{os.environ['PATH']}",
-            "DYAD_ARRAY": str(self.lab.directory),
-            "DRIVES": str(self.lab.get_drive_directory()),
-        }
         script = read_code_blocks(PAGE, self.heading)[index]
-        result = run_program("bash", "-eo", "pipefail", "-c", script, check=False, env=environment)
+        variables = {"DRIVES": str(self.lab.get_drive_directory())}
+        result = self.lab.run_script(script, variables, check=False)
         assert result.returncode == expected_exit_code, script + result.stdout + result.stderr
         return result.stdout + result.stderr
 

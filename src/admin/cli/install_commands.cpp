@@ -178,12 +178,9 @@ void add_secret_command(const Command& program) {
       program.add_subcommand("secret", "Change the secret that authenticates the array's links")
           .add_subcommand("rotate", "Replace the array secret on all machines, while hosts run");
   const auto load_file = add_array_file_argument(command);
-  const std::string& skipped_name = command.add_option("--skip", skip_description);
+  const std::vector<std::string>& skipped_names = command.add_list("--skip", skip_description);
   command.set_action([&, load_file](const GlobalOptions&) -> Status {
-    std::vector<Slot> skipped_slots;
-    if (!skipped_name.empty()) {
-      ASSIGN_OR_RETURN(skipped_slots.emplace_back(), parse_slot(skipped_name));
-    }
+    ASSIGN_OR_RETURN(const std::vector<Slot> skipped_slots, parse_slots(skipped_names));
     ASSIGN_OR_RETURN(const ArrayFile file, load_file());
     return install::rotate_secret(file, skipped_slots);
   });
