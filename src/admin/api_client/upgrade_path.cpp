@@ -3,8 +3,12 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "common/config/node_config.h"
+#include "common/config/parity.h"
+#include "common/format/features.h"
+#include "common/format/store_geometry.h"
 #include "common/format/versions.h"
 #include "controller/management/upgrade/level_requirements.h"
 #include "controller/management/upgrade/secret_copy.h"
@@ -48,6 +52,18 @@ upgrade::Obstacles predict_activation_obstacles(const Json& status, uint32_t lev
                                    status.value("used_bytes", Json()).is_null(),
        .outdated_nodes = find_outdated_nodes(status)},
       level);
+}
+
+upgrade::Obstacles predict_parity_obstacles(const Json& drives, uint32_t level) {
+  std::set<std::string> paths;
+  for (const Json& drive : drives.at("drives")) {
+    paths.insert(drive.at("path").get<std::string>());
+  }
+  const Status status = check_parity_possible(max_parity_count, paths.size());
+  if (!has_feature(level, Feature::store) || paths.empty() || status.ok()) {
+    return {};
+  }
+  return {{"too_few_devices", std::string(get_message(status)), "do that after the upgrade"}};
 }
 
 StatusOr<Json> build_activation_body(const Json& upgrade, const std::string& secret_path) {

@@ -23,6 +23,10 @@ std::optional<std::vector<std::string>> find_outdated_nodes(const Json& status);
 // release 2.0.0.
 upgrade::Obstacles predict_activation_obstacles(const Json& status, uint32_t level);
 
+// Returns the choice of parity 0, if the activation of `level` needs it on the array whose document
+// /v1/drives is `drives`. Firmware before release 2.0.0 can neither check nor store that choice.
+upgrade::Obstacles predict_parity_obstacles(const Json& drives, uint32_t level);
+
 // Returns the body of the request that activates the firmware of the document `upgrade`. It reads
 // the operator's copy of the array secret only if that activation verifies it.
 StatusOr<Json> build_activation_body(const Json& upgrade, const std::string& secret_path);

@@ -9,6 +9,7 @@
 #include "common/base/units.h"
 #include "common/config/node_config.h"
 #include "common/image/image.h"
+#include "controller/management/upgrade/level_requirements.h"
 #include "controller/management/upgrade/steps.h"
 
 namespace dyad::cli {
@@ -31,9 +32,12 @@ std::string format_image(const Json& image) {
 
 std::string format_obstacles(const Json& document) {
   std::string text;
-  for (const Json& obstacle : document.at("obstacles")) {
-    text += fmt::format("    obstacle: {}\n      remedy: {}\n", format_member(obstacle, "cause"),
-                        format_member(obstacle, "remedy"));
+  for (const auto& [key, label] :
+       {std::pair("obstacles", "obstacle"), std::pair("later_steps", "to activate")}) {
+    for (const Json& obstacle : document.value(key, Json())) {
+      text += fmt::format("{:>12}: {}\n      remedy: {}\n", label, format_member(obstacle, "cause"),
+                          format_member(obstacle, "remedy"));
+    }
   }
   return text;
 }
@@ -129,25 +133,41 @@ Status finish_roll(ArraySession& session, const RollOptions& options, const Json
   return {};
 }
 
-// Adds the obstacles that the array's own firmware does not report.
+// Adds the obstacles that the array's own firmware does not report. Those that nothing can remove
+// while that firmware runs are `later_steps`, and leave the array ready.
 StatusOr<Json> request_check(ArraySession& session, const RollOptions& options,
                              const std::string& image) {
   ASSIGN_OR_RETURN(Json report,
                    session.client.send_change("POST", build_roll_path("check", options), image));
   ASSIGN_OR_RETURN(const Json status, session.client.get_document("/v1/status"));
   upgrade::Obstacles obstacles = api::find_upgrade_path_obstacles(status);
-  for (upgrade::Obstacle& obstacle :
-       report.contains("activation_obstacles")
-           ? api::parse_obstacles(report.at("activation_obstacles"))
-           : api::predict_activation_obstacles(status, report.at("image").at("max_format_level"))) {
-    obstacle.cause.insert(0, "the activation would be refused: ");
-    obstacles.push_back(std::move(obstacle));
+  upgrade::Obstacles activation_obstacles =
+      api::parse_obstacles(report.value("activation_obstacles", Json()));
+  upgrade::Obstacles later_steps;
+  if (report.erase("activation_obstacles") == 0) {
+    const uint32_t level = report.at("image").at("max_format_level");
+    activation_obstacles = api::predict_activation_obstacles(status, level);
+    // Releases before 1.3.0 lack the route.
+    if (const StatusOr<Json> drives = session.client.get_document("/v1/drives"); drives.ok()) {
+      later_steps = api::predict_parity_obstacles(*drives, level);
+    }
   }
-  report.erase("activation_obstacles");
-  for (const auto& [code, cause, remedy] : obstacles) {
-    report["obstacles"].push_back({{"code", code}, {"cause", cause}, {"remedy", remedy}});
-    report["ready"] = false;
+  for (upgrade::Obstacle& obstacle : activation_obstacles) {
+    if (obstacle.code == upgrade::unconfirmed_package_code) {
+      later_steps.push_back(std::move(obstacle));
+    } else {
+      obstacle.cause.insert(0, "the activation would be refused: ");
+      obstacles.push_back(std::move(obstacle));
+    }
   }
+  const auto append_obstacles = [](Json& documents, const upgrade::Obstacles& entries) {
+    for (const auto& [code, cause, remedy] : entries) {
+      documents.push_back({{"code", code}, {"cause", cause}, {"remedy", remedy}});
+    }
+  };
+  append_obstacles(report["obstacles"], obstacles);
+  append_obstacles(report["later_steps"] = Json::array(), later_steps);
+  report["ready"] = report.at("obstacles").empty();
   return report;
 }
 

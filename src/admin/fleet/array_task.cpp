@@ -136,11 +136,16 @@ std::string ArrayTask::describe_later_obstacles() const {
   }
   upgrade::Obstacles obstacles = snapshot_->later_obstacles;
   // The status shows the others, and is more recent.
-  std::ranges::copy_if(later_obstacles_, std::back_inserter(obstacles),
-                       [](const auto& obstacle) { return obstacle.code == "conversion_refused"; });
-  std::erase_if(obstacles, [&](const upgrade::Obstacle& obstacle) {
-    return obstacle.code == upgrade::outdated_package_code && !options_->package_path.empty();
+  const auto concerns_package = [](const upgrade::Obstacle& obstacle) {
+    return obstacle.code == upgrade::outdated_package_code ||
+           obstacle.code == upgrade::unconfirmed_package_code;
+  };
+  std::ranges::copy_if(later_obstacles_, std::back_inserter(obstacles), [&](const auto& obstacle) {
+    return !concerns_package(obstacle) && obstacle.code != upgrade::low_drive_space_code;
   });
+  if (!options_->package_path.empty()) {
+    std::erase_if(obstacles, concerns_package);
+  }
   return format_obstacles(*options_, obstacles);
 }
 

@@ -34,7 +34,7 @@ Obstacles check_level_requirements(const ArrayFacts& facts, uint32_t level) {
   if (adds_feature(Feature::journal_pool) && facts.free_bytes &&
       *facts.free_bytes < required_bytes) {
     obstacles.push_back(
-        {"drive_space_low",
+        {low_drive_space_code,
          fmt::format("format level {} needs {} on the drives' file system, for the "
                      "journal pool and the reserve, but {} is free",
                      level, format_size(required_bytes), format_size(*facts.free_bytes)),
@@ -43,7 +43,7 @@ Obstacles check_level_requirements(const ArrayFacts& facts, uint32_t level) {
   // An older `dyad node commit-secret` would drop the volumes' keys.
   if (adds_feature(Feature::store) && !(facts.outdated_nodes && facts.outdated_nodes->empty())) {
     obstacles.push_back(
-        {outdated_package_code,
+        {facts.outdated_nodes ? outdated_package_code : unconfirmed_package_code,
          fmt::format("format level {} needs the package of release 2.0.0 on every machine, {}",
                      level,
                      facts.outdated_nodes

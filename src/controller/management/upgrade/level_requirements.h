@@ -9,8 +9,11 @@
 
 namespace dyad::upgrade {
 
-// The code of the obstacles that the package step removes.
+// The codes of the obstacles that the package step removes. Firmware before release 2.0.0 has the
+// second one whether or not that step was taken.
 constexpr const char* outdated_package_code = "package_outdated";
+constexpr const char* unconfirmed_package_code = "package_unconfirmed";
+constexpr const char* low_drive_space_code = "drive_space_low";
 
 struct ArrayFacts {
   uint32_t format_level = 0;
