@@ -13,7 +13,7 @@ build:
 	cmake --preset release --log-level=WARNING
 	ninja -C build
 
-# Writes build/firmware/current.img and previous.img.
+# Writes build/firmware/current.img, next.img and previous.img.
 firmware: build
 	scripts/build-firmware
 
@@ -21,7 +21,7 @@ firmware: build
 package: firmware
 	packaging/build-package build build
 
-# Runs verified load through a crash, a swap, an upgrade and a rollback.
+# Runs verified load through a crash, a swap, an upgrade, two failed drives and a restored snapshot.
 demo: firmware
 	$(DYAD) lab run scenarios/demo.toml
 
@@ -43,7 +43,7 @@ test: test-packages
 test-known-issues: build-tests firmware
 	$(PYTHON) -m pytest -m '' tests/known_issues
 
-# Runs PostgreSQL in a Linux guest through drive failures and a controller swap, at format level 4.
+# Runs PostgreSQL in a Linux guest through drive failures and a controller swap.
 test-database: test-packages firmware
 	$(PYTHON) -m pytest -m slow -n 2 -rP tests/conformance/guest
 

@@ -15,6 +15,7 @@
 #include "lab/scenario/free_space.h"
 #include "lab/scenario/observer.h"
 #include "lab/scenario/resource_monitor.h"
+#include "lab/scenario/restore_probe.h"
 
 namespace dyad::scenario {
 namespace {
@@ -263,6 +264,16 @@ class Player {
                : std::exchange(access_probe_, nullptr)->check_access();
   }
 
+  Status perform_action(const RestoreSnapshot&, const Step& step) {
+    ASSIGN_OR_RETURN(
+        const std::vector<CommandLine> commands,
+        prepare_restore_probe(array_.get_layout().directory, options_.output_directory));
+    for (const CommandLine& command : commands) {
+      RETURN_IF_ERROR(run_program(command, step.timeout));
+    }
+    return {};
+  }
+
   Status perform_action(const SetDriveRate& rate, const Step&) {
     drive_write_rate_ = rate.bytes_per_second;
     observer_.get_current_event().pause_limit = failure_pause_limit;
@@ -354,13 +365,16 @@ class Player {
   }
 
   Status run_command(const OperatorCommand& command, Duration timeout) {
-    lab::ProcessSpec spec{
-        .arguments = {get_program_path("dyad"), "--array", array_.get_layout().directory},
-        .working_directory = scenario_.directory,
-        .log_path = options_.output_directory + "/commands.log"};
-    std::ranges::copy(command.arguments, std::back_inserter(spec.arguments));
+    CommandLine arguments{get_program_path("dyad"), "--array", array_.get_layout().directory};
+    std::ranges::copy(command.arguments, std::back_inserter(arguments));
+    return run_program(arguments, timeout);
+  }
+
+  Status run_program(const CommandLine& arguments, Duration timeout) {
     ChildGroup child;
-    RETURN_IF_ERROR(child.start_child(std::move(spec)));
+    RETURN_IF_ERROR(child.start_child({.arguments = arguments,
+                                       .working_directory = scenario_.directory,
+                                       .log_path = options_.output_directory + "/commands.log"}));
     return observe_until("the command to exit", timeout, [&] { return child.have_all_exited(); });
   }
 

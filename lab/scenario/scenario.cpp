@@ -28,6 +28,7 @@ enum class Verb : uint8_t {
   hold_writes,
   revoke_access,
   check_access,
+  restore_snapshot,
   upgrade,
   rollback,
   // These take one argument.
@@ -42,14 +43,11 @@ enum class Verb : uint8_t {
 };
 
 StatusOr<Verb> parse_verb(std::string_view word) {
-  std::vector<std::string_view> names{"fill-cache",   "saturate-cache",
-                                      "read-back",    "start-neighbors",
-                                      "hold-writes",  "revoke-access",
-                                      "check-access", "upgrade",
-                                      "rollback",     "run",
-                                      "drive-rate",   "drain",
-                                      "rejoin",       "wait",
-                                      "dyad"};
+  std::vector<std::string_view> names{
+      "fill-cache",  "saturate-cache", "read-back",    "start-neighbors",
+      "hold-writes", "revoke-access",  "check-access", "restore-snapshot",
+      "upgrade",     "rollback",       "run",          "drive-rate",
+      "drain",       "rejoin",         "wait",         "dyad"};
   names.insert(names.end(), lab::fault_names.begin(), lab::fault_names.end());
   ASSIGN_OR_RETURN(const Verb verb, lab::parse_keyword<Verb>("action", word, names));
   return std::min(verb, Verb::first_fault);
@@ -97,6 +95,8 @@ StatusOr<Action> parse_action(std::string_view text, const std::string& firmware
       return AccessStep::revoke_access;
     case Verb::check_access:
       return AccessStep::check_access;
+    case Verb::restore_snapshot:
+      return RestoreSnapshot{};
     case Verb::upgrade:
       return OperatorCommand{
           .arguments = {"upgrade", "start",

@@ -26,6 +26,7 @@ struct ReadBack {};
 struct StartNeighbors {};
 // The steps of an AccessProbe.
 enum class AccessStep : uint8_t { hold_writes, revoke_access, check_access };
+struct RestoreSnapshot {};  // See restore_probe.h.
 struct SetDriveRate {
   uint64_t bytes_per_second = 0;
 };
@@ -40,7 +41,7 @@ struct Repeat {
 };
 
 using Action = std::variant<Wait, Run, FillCache, ReadBack, StartNeighbors, AccessStep,
-                            SetDriveRate, OperatorCommand, lab::Fault, Repeat>;
+                            RestoreSnapshot, SetDriveRate, OperatorCommand, lab::Fault, Repeat>;
 
 struct Step {
   std::string text;  // The value of `do`.
