@@ -17,7 +17,6 @@ from trace_waits import Interval, add_trace_arguments, list_event_loads, trace_s
 SCENARIO_TEMPLATE = '''
 steps = [{{ do = "run {settle_seconds}s" }}, {{ do = "run 2s", name = "measured" }}]
 [array]
-format_level = 4
 cores = {case.shard_count}
 setting = ["cores = {case.thread_count}", "balance_threshold_percent = {case.threshold_percent}"]
 volume_size = "16MiB"

@@ -47,7 +47,7 @@ IDLE_STREAM_RATE = 5
 
 def generate_scenario(arguments: argparse.Namespace, *flags: str) -> str:
     command = [arguments.build_dir / "bin/dyad", "lab", "benchmark", "--print-scenario"]
-    command += ["--format-level=4", "--events=none", f"--scale={arguments.scale}"]
+    command += ["--events=none", f"--scale={arguments.scale}"]
     return subprocess.check_output([*command, *arguments.flags, *flags], text=True)
 
 

@@ -72,6 +72,11 @@ def make_outdated_image(directory, max_format_level):
     return pack_image(directory, describing_program=script, version="0.1.0")
 
 
+def make_level_3_image(directory):
+    """Returns the current controller as an image whose activation ends at format level 3."""
+    return make_outdated_image(directory, max_format_level=3)
+
+
 def make_crashing_image(directory):
     """Returns an image that works until it has served 200 writes."""
     wrapper = Path(__file__).with_name("crash_under_load.py")

@@ -12,7 +12,6 @@ from lab_harness import BUILD_DIRECTORY, DYAD, run_program, wait_until
 
 # Every load counts as high, so the tests do not need a saturated core.
 OPTIONS = {
-    "format_level": 4,
     "drive_size": "2GiB",
     "cores": 2,
     "setting": "balance_threshold_percent=0",

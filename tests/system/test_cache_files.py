@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from firmware_images import make_level_3_image
 from lab_harness import CURRENT_IMAGE, DYAD, run_program, wait_until
 from upgrade_harness import run_verified_load
 
@@ -50,7 +51,7 @@ def wait_for_new_boot(lab, old_status):
 
 @pytest.fixture
 def disk_lab(lab, tmp_path):
-    """Returns a lab in which format level 3 has live caches."""
+    """Returns a lab with live caches, which format levels from 3 have."""
     if run_program("stat", "--file-system", "--format=%T", tmp_path).stdout == "tmpfs\n":
         pytest.skip("the temporary directory is not on a disk")
     return lab
@@ -233,7 +234,9 @@ def test_battery_saves_the_live_cache_in_a_power_loss(disk_lab):
 
 def list_data_samples(cache_contents):
     """Returns the beginning of every 16th page that is not blank, from the second MiB on."""
-    samples = {cache_contents[offset : offset + 64] for offset in range(2**20, len(cache_contents), 2**16)}
+    samples = {
+        cache_contents[offset : offset + 64] for offset in range(2**20, len(cache_contents), 2**16)
+    }
     return samples - {bytes(64)}
 
 
@@ -298,10 +301,10 @@ def is_trusted_after_a_reboot(lab, slot):
         return cache_file.read(64).endswith(bytes(8))
 
 
-def test_declared_battery_is_trusted_for_a_mapped_disk_file_only_below_level_3(disk_lab):
+def test_declared_battery_is_trusted_for_a_mapped_disk_file_only_below_level_3(disk_lab, tmp_path):
     lab = disk_lab
     lab.create(**ARRAY_OPTIONS, firmware="previous", format_level=2)
-    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+    lab.run_command("upgrade", "start", make_level_3_image(tmp_path), "--wait")
     assert is_trusted_after_a_reboot(lab, "a")
     lab.run_command("upgrade", "activate")
     wait_until(lambda: not is_trusted_after_a_reboot(lab, "a"), "the header to change")

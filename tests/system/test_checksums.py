@@ -3,7 +3,8 @@
 import json
 import os
 
-from lab_harness import CURRENT_IMAGE, DYAD, count_drive_bytes, run_program, wait_until
+from firmware_images import make_level_3_image
+from lab_harness import DYAD, count_drive_bytes, run_program, wait_until
 from upgrade_harness import ARRAY_OPTIONS, run_verified_load
 
 BLOCK_BYTES = 4096
@@ -34,7 +35,7 @@ def prefill_drives(lab, size_mib):
 
 
 def activate_level_3(lab):
-    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+    lab.run_command("upgrade", "start", make_level_3_image(lab.directory.parent), "--wait")
     lab.run_command("upgrade", "activate")
 
 
@@ -75,7 +76,7 @@ def test_corruption_of_migrated_data_is_a_media_error_until_the_block_is_written
 
 
 def test_discard_returns_its_drive_space(lab):
-    lab.create(volumes=1, volume_size="32MiB", cache_size="16MiB", cores=1)
+    lab.create(volumes=1, volume_size="32MiB", cache_size="16MiB", cores=1, format_level=3)
     lab.wait_until_journal_pool_is_written(lab.directory)
     histories = [prefill_drives(lab, size_mib=32)]
     allocated_bytes = count_drive_bytes(lab.directory)

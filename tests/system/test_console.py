@@ -271,7 +271,7 @@ def test_grid_marks_a_paused_upgrade_and_an_unanswered_query(lab, browser, tmp_p
 
 def test_failed_drive_and_its_rebuild_show_beside_a_previous_release(make_lab, browser, tmp_path):
     lab = make_lab("new")
-    lab.create(format_level=4, drive_size="2GiB", cores=1, volumes=1, volume_size="128MiB")
+    lab.create(drive_size="2GiB", cores=1, volumes=1, volume_size="128MiB")
     make_lab("old").create(firmware=PREVIOUS_IMAGE)
     fleet = Fleet(tmp_path)
     fleet.inventory.write_text(

@@ -16,9 +16,7 @@ def test_lost_blocks_are_listed_until_they_are_overwritten(lab):
     def get_events():
         return lab.run_command("events").stdout
 
-    lab.create(
-        format_level=4, drive_size="2GiB", volumes=1, volume_size="512MiB", cache_size="16MiB"
-    )
+    lab.create(drive_size="2GiB", volumes=1, volume_size="512MiB", cache_size="16MiB")
     lab.wait_until_balanced()
     lab.run_job("fill", "rw=write bs=128k")
     lab.wait_until_writes_are_destaged(512 * 8)
@@ -59,9 +57,7 @@ def test_lost_blocks_are_listed_until_they_are_overwritten(lab):
 
 
 def test_upgrade_waits_for_the_rebuild_but_not_for_a_replacement(lab):
-    lab.create(
-        format_level=4, drive_size="2GiB", volumes=1, volume_size="64MiB", cache_size="16MiB"
-    )
+    lab.create(drive_size="2GiB", volumes=1, volume_size="64MiB", cache_size="16MiB")
     lab.wait_until_balanced()
     lab.run_job("fill", "rw=write bs=128k")
     lab.wait_until_writes_are_destaged(64 * 8)
@@ -82,7 +78,7 @@ def test_crash_swap_and_upgrade_during_the_rebuild_of_two_drives_lose_nothing(la
     def list_obstacles(status):
         return [obstacle["code"] for obstacle in status["upgrade"]["obstacles"]]
 
-    lab.create(format_level=4, drive_size="2GiB", volumes=2, **ARRAY_OPTIONS)
+    lab.create(drive_size="2GiB", volumes=2, **ARRAY_OPTIONS)
     old_versions = get_versions(lab.wait_until_balanced())
     with run_verified_load(lab):
         lab.run_command("volume", "create", "large", "--size", "1GiB")

@@ -12,7 +12,6 @@ from lab_harness import DYAD, run_program, wait_until
 
 MIB = 1 << 20
 OPTIONS = {
-    "format_level": 4,
     "volumes": 1,
     "volume_size": "64MiB",
     "cache_size": "16MiB",

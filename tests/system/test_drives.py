@@ -48,7 +48,7 @@ def test_injected_drive_fault_outlasts_a_restart_until_its_repair(lab, fault, he
     def get_health():
         return lab.run_json("drive", "list")["drives"][7]["health"]
 
-    lab.create(format_level=4)
+    lab.create()
     assert "from 0 to 23" in lab.inject_fault(f"{fault}-drive", "24", check=False).stderr
     lab.inject_fault("kill", "enclosure")
     lab.inject_fault(f"{fault}-drive", "7")

@@ -6,12 +6,15 @@ import subprocess
 
 import pytest
 
+from firmware_images import make_level_3_image
 from lab_harness import DYAD, PREVIOUS_PROGRAM_DIRECTORY, run_program, wait_until
 
 MIB = 1 << 20
 HOST_NQN = "nqn.2025-01.example.dyad:enclosure-files"
 HOST_FLAG = f"--host-nqn={HOST_NQN}"
 ARRAY_OPTIONS = {"volumes": 1, "volume_size": "2MiB", "host_nqn": HOST_NQN}
+# --accept-data-loss, the home extents and the journal pool end with format level 3.
+LEVEL_3_OPTIONS = ARRAY_OPTIONS | {"format_level": 3}
 PREVIOUS_ENCLOSURE_OPTIONS = {"program_dir": PREVIOUS_PROGRAM_DIRECTORY, "format_level": 2}
 
 
@@ -54,7 +57,7 @@ def test_accepted_old_store_reuses_no_identifier(lab):
     def create_volume(name):
         return lab.run_json("volume", "create", name, "--size=1MiB")
 
-    lab.create(**ARRAY_OPTIONS, no_battery=True)
+    lab.create(**LEVEL_3_OPTIONS, no_battery=True)
     lab.stop()
     store_path = next(lab.directory.rglob("reservations.mdb"))
     old_store = store_path.read_bytes()
@@ -89,7 +92,7 @@ def test_repeated_resize_after_an_accepted_old_store_adds_zeros(lab):
             == "redundant"
         )
 
-    lab.create(**ARRAY_OPTIONS)
+    lab.create(**LEVEL_3_OPTIONS)
     history = write_and_stop("kept", "rw=write bs=128k", write_count=16)
     store_path = next(lab.directory.rglob("reservations.mdb"))
     old_store = store_path.read_bytes()
@@ -131,7 +134,7 @@ def test_accepted_old_store_revives_no_volume_whose_extents_were_reused(lab):
 
 @pytest.mark.parametrize("losses", [[(0, 1, 2, 3)], [(0, 1), (2, 3)]], ids=["at-once", "in-turn"])
 def test_blocks_are_lost_with_the_drives_of_the_upper_map_nodes(lab, losses):
-    lab.create(**ARRAY_OPTIONS)
+    lab.create(**LEVEL_3_OPTIONS)
     lab.run_job("write", "rw=write bs=128k", HOST_FLAG)
     lab.wait_until_writes_are_destaged(16)
     # Otherwise the controller that stops last may take over, and vol1 then needs the lost journal.
@@ -147,8 +150,9 @@ def test_blocks_are_lost_with_the_drives_of_the_upper_map_nodes(lab, losses):
     lab.wait_for_status(lambda status: has_warning(status, "blocks_lost"), "lost blocks")
 
 
-def test_blocks_without_a_checksum_are_lost_with_their_drive(lab):
-    lab.create(**ARRAY_OPTIONS | {"volume_size": "7MiB"}, format_level=2)
+def test_blocks_without_a_checksum_are_lost_with_their_drive(lab, tmp_path):
+    image = make_level_3_image(tmp_path)
+    lab.create(**ARRAY_OPTIONS | {"volume_size": "7MiB"}, firmware=image, format_level=2)
     # One stripe has 64 blocks on each drive.
     histories = [lab.run_job("unverified", "rw=write bs=128k size=6m", HOST_FLAG)]
     lab.wait_until_writes_are_destaged(48)
@@ -173,7 +177,7 @@ def test_blocks_without_a_checksum_are_lost_with_their_drive(lab):
 
 
 def test_journal_segment_of_two_replaced_drives_is_reported_as_damage(lab):
-    lab.create(**ARRAY_OPTIONS, cores=1, no_battery=True)
+    lab.create(**LEVEL_3_OPTIONS, cores=1, no_battery=True)
     lab.inject_fault("kill", "enclosure")
     lab.inject_fault("power-loss", "both")
     for name in ("drive-10.img", "drive-12.img"):  # A segment of one shard, and its index.
@@ -251,7 +255,7 @@ def small_disk(lab, tmp_path):
 
 
 def test_journal_pool_is_not_preallocated_in_a_file_system_that_it_would_fill(lab, small_disk):
-    lab.create(**ARRAY_OPTIONS, cache_size="44MiB", drive_dir=small_disk)
+    lab.create(**LEVEL_3_OPTIONS, cache_size="44MiB", drive_dir=small_disk)
     command, history = lab.write_job("write", "rw=write bs=4k rate_iops=200")
     run_program(*command, HOST_FLAG, timeout=60)
     assert not has_warning(lab.get_status(), "drive_space_exhausted")
@@ -260,7 +264,7 @@ def test_journal_pool_is_not_preallocated_in_a_file_system_that_it_would_fill(la
 
 def test_full_file_system_holds_writes_until_a_discard(lab, small_disk):
     sizes = {"volumes": 2, "volume_size": "128MiB", "cache_size": "16MiB", "cores": 1}
-    lab.create(**ARRAY_OPTIONS | sizes, drive_dir=small_disk)
+    lab.create(**LEVEL_3_OPTIONS | sizes, drive_dir=small_disk)
     wait_until(lambda: any(small_disk.glob("*/reserve")), "the reserve")
     lab.wait_until_journal_pool_is_written(small_disk)
     initial_free_bytes = count_free_bytes(small_disk)

@@ -115,10 +115,10 @@ def test_each_version_applies_the_configuration_changes_of_the_other(lab, old_op
 
 def test_current_firmware_runs_under_the_previous_enclosure_and_supervisor(lab):
     old, new = (read_manifest(image)["version"] for image in (PREVIOUS_IMAGE, CURRENT_IMAGE))
-    lab.create(**PREVIOUS_PACKAGE_OPTIONS, format_level=2, **ARRAY_OPTIONS)
+    lab.create(**PREVIOUS_PACKAGE_OPTIONS, **ARRAY_OPTIONS)
     with run_verified_load(lab):
         lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
-        lab.run_command("upgrade", "activate")
+        lab.expect_failure("needs the package of release 2.0.0", "upgrade", "activate")
         for node in ("enclosure", "a", "b"):
             lab.inject_fault("restart", node)
             wait_for_versions(lab, [new, new])

@@ -99,7 +99,7 @@ def test_hang_appears_in_the_takeover_phases_and_in_the_status(lab):
 
 
 def test_event_survives_the_replacement_of_its_controller_and_a_restart_of_both(lab):
-    lab.create()
+    lab.create(volumes=1)
     owner = lab.get_status()["volumes"][0]["owner"]
     partner = "a" if owner == "b" else "b"
     lab.run_command("volume", "move", "vol1", partner)

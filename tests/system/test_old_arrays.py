@@ -7,7 +7,6 @@ import pytest
 from lab_harness import BUILD_DIRECTORY, CURRENT_IMAGE, DYAD, run_program, wait_until
 from system.old_arrays.generate import ARCHIVE_DIRECTORY, HOST_FLAG
 
-LABEL_BYTES = 4096
 LABEL_VERSION_OFFSET = 8
 
 
@@ -18,6 +17,10 @@ def restore_array(lab, release):
     run_program("tar", "--no-same-owner", "-xJf", archive, "-C", lab.directory)
     shutil.copy(BUILD_DIRECTORY / "firmware/signing-key.pub", lab.directory / "trusted-keys/1.pub")
     shutil.copy(CURRENT_IMAGE, lab.directory / "factory.img")
+    with (lab.directory / "enclosure.toml").open("a") as file:  # As the package step does.
+        file.write('firmware_directory = "enclosure.firmware"\n')
+        file.write('trusted_key_files = ["trusted-keys/1.pub"]\n')
+    (lab.directory / "enclosure.firmware").mkdir()
     for slot in "ab":
         config = lab.directory / f"{slot}.toml"
         supervisor = BUILD_DIRECTORY / "bin/dyad-supervisor"
@@ -38,7 +41,7 @@ def start_array(lab):
 def read_label_version(lab):
     path = lab.directory / "drives/drive-00.img"
     with path.open("rb") as file:
-        file.seek(path.stat().st_size - LABEL_BYTES + LABEL_VERSION_OFFSET)
+        file.seek(lab.run_json("drive", "list")["drives"][0]["size_bytes"] + LABEL_VERSION_OFFSET)
         return int.from_bytes(file.read(4), "little")
 
 
@@ -59,7 +62,7 @@ def test_array_of_an_old_release_opens_and_activates(lab, release, format_level)
     verify_data("before")
 
     lab.run_command("upgrade", "activate")
-    assert lab.get_status()["format_level"] == 3
+    assert lab.get_status()["format_level"] == 4
     wait_until(lambda: read_label_version(lab) == 2, "enclosure files of version 2")
     histories.append(lab.run_job("write", "rw=randwrite bsrange=512-8k size=32k", HOST_FLAG))
     lab.stop()

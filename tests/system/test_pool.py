@@ -1,4 +1,4 @@
-"""The partitions and the capacity of format level 4, through the command line."""
+"""The partitions, the parity and the capacity of the pool, through the command line."""
 
 import pytest
 
@@ -7,7 +7,7 @@ from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, run_program
 MIB = 1 << 20
 GIB = 1 << 30
 # With one core, the odd volumes share one partition, and the even ones the other.
-STORE_OPTIONS = {"format_level": 4, "drive_size": "2GiB", "map_cache_size": "8MiB", "cores": 1}
+STORE_OPTIONS = {"drive_size": "2GiB", "map_cache_size": "8MiB", "cores": 1}
 
 
 def get_owners(status):
@@ -42,26 +42,36 @@ def test_sizes_exceed_the_usable_capacity_only_with_overcommitment(lab):
     assert not lab.run_json("pool", "set", "--overcommit", "off")["overcommit"]
 
 
-def test_the_default_image_neither_creates_nor_activates_level_4(lab):
-    lab.create()
-    lab.wait_until_balanced()
+def test_an_array_of_level_3_is_unprotected(lab):
+    lab.create(format_level=3)
+    pool = lab.get_status()["pool"]
+    assert pool["tolerated_drive_failures"] == 0
+    assert pool["unconverted_bytes"] == pool["provisioned_bytes"]
+
+
+def test_parity_is_chosen_before_the_activation_and_then_fixed(lab):
+    lab.create(firmware=PREVIOUS_IMAGE)
+    history = lab.run_job("fill", "rw=write bs=128k size=1m")
+    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+    assert lab.run_json("pool", "set")["parity"] == 2
+    lab.expect_failure("expected 0 or 2", "pool", "set", "--parity", "1")
+    assert lab.run_json("pool", "set", "--parity", "0")["parity"] == 0
+    lab.run_command("upgrade", "rollback", "--wait")
+    lab.run_command("volume", "create", "new", "--size=1MiB")
+    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+
     lab.run_command("upgrade", "activate")
+
     status = lab.get_status()
-    assert status["format_level"] == 3
-    assert status["pool"]["tolerated_drive_failures"] == 0
-    assert status["pool"]["unconverted_bytes"] == status["pool"]["provisioned_bytes"]
-    lab.expect_failure("need format level 4", "pool", "set", "--overcommit", "on")
-
-
-def test_firmware_without_level_4_is_refused(lab):
-    lab.create(**STORE_OPTIONS)
-    lab.wait_until_balanced()
-    lab.expect_failure("the log-structured store", "upgrade", "start", CURRENT_IMAGE)
+    assert (status["format_level"], status["pool"]["parity"]) == (4, 0)
+    assert "parity 0, tolerates 0 drive failure(s)" in lab.run_command("status").stdout
+    lab.expect_failure("was fixed", "pool", "set", "--parity", "2")
+    run_program(DYAD, "check", history, lab.run_job("verify", "rw=read bs=128k size=1m"))
 
 
 def test_a_spare_of_the_previous_release_fetches_firmware_and_joins(lab):
     # The previous release refuses the key map_cache_size.
-    lab.create(format_level=4, drive_size="2GiB", cores=1)
+    lab.create(drive_size="2GiB", cores=1)
     image_id = lab.wait_until_balanced()["controllers"][0]["image_id"]
     lab.run_command("controller", "drain", "b")
     lab.inject_fault("replace", "b", "--firmware", PREVIOUS_IMAGE)
@@ -83,7 +93,6 @@ def test_a_spare_of_the_previous_release_fetches_firmware_and_joins(lab):
 def test_granted_regions_survive_a_takeover(lab):
     # Each partition begins with about 150 MiB for data.
     lab.create(
-        format_level=4,
         drive_size="64MiB",
         volumes=1,
         volume_size="256MiB",

@@ -12,7 +12,7 @@ def count_preallocating_shards(lab):
 
 
 def test_metric_is_positive_until_the_journal_pool_is_preallocated(lab, tmp_path):
-    lab.create(cores=1, drive_write_rate="1MB", drive_dir=tmp_path / "drives")
+    lab.create(format_level=3, cores=1, drive_write_rate="1MB", drive_dir=tmp_path / "drives")
     wait_until(lambda: count_preallocating_shards(lab) == 2, "both shards to preallocate")
 
     run_program(DYAD, "lab", "drive-rate", lab.directory, "0")

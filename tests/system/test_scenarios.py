@@ -41,9 +41,9 @@ def test_scenario_keeps_every_promise(path, tmp_path):
 
 
 @pytest.mark.duration(seconds=15)
-def test_format_level_4_keeps_every_promise_without_batteries(tmp_path):
+def test_every_event_keeps_every_promise_without_batteries(tmp_path):
     directory = shutil.copytree(SOURCE_DIRECTORY / "scenarios", tmp_path / "scenarios")
-    path = directory / "format-level-4.toml"
+    path = directory / "every-event.toml"
     path.write_text("array.no_battery = true\n" + path.read_text())
 
     result = run_program(DYAD, "lab", "run", path, "--directory", tmp_path, *RUN_FLAGS)
@@ -90,10 +90,12 @@ def test_activation_of_a_format_level_and_a_rollback_keep_every_promise(tmp_path
 
 
 @pytest.mark.duration(seconds=25)
-def test_benchmark_measures_every_kind_of_event(tmp_path):
-    if read_manifest(PREVIOUS_IMAGE)["substitute"]:
+@pytest.mark.parametrize("format_level", [3, 4])
+def test_benchmark_measures_every_kind_of_event(tmp_path, format_level):
+    if format_level == 3 and read_manifest(PREVIOUS_IMAGE)["substitute"]:
         pytest.skip("previous.img is a substitute: copy the real release's image over it")
     flags = ["--scale=0.01", "--cycles=1", "--event-duration=500ms", "--no-fill", "--json"]
+    flags += [f"--format-level={format_level}"]
     result = run_program(DYAD, "lab", "benchmark", *flags, *RUN_FLAGS, cwd=tmp_path)
 
     names = {row["name"] for row in json.loads(result.stdout)["summary"]}
@@ -104,7 +106,7 @@ def test_benchmark_measures_every_kind_of_event(tmp_path):
 
 
 def test_large_profile_renews_a_nearly_full_array_and_reads_back_what_was_written(tmp_path):
-    flags = ["--scale=0.005", "--profile=large", "--format-level=4", "--events=crash"]
+    flags = ["--scale=0.005", "--profile=large", "--events=crash"]
     flags += ["--solo-duration=1s", "--no-fill", "--print-scenario"]
     text = run_program(DYAD, "lab", "benchmark", *flags).stdout
     path = tmp_path / "scenario.toml"
@@ -132,7 +134,7 @@ def test_large_profile_renews_a_nearly_full_array_and_reads_back_what_was_writte
 
 
 def test_aged_profile_overwrites_a_nearly_full_pool_twice(tmp_path):
-    flags = ["--scale=0.005", "--profile=aged", "--format-level=4", "--events=none", "--cycles=1"]
+    flags = ["--scale=0.005", "--profile=aged", "--events=none", "--cycles=1"]
     flags += ["--event-duration=100ms", "--no-pause-limits", "--json"]
     result = run_program(DYAD, "lab", "benchmark", *flags, "--directory", tmp_path, cwd=tmp_path)
 
@@ -184,7 +186,7 @@ def test_benchmark_refuses_to_upgrade_from_a_substitute_image(tmp_path):
         shutil.copytree(BUILD_DIRECTORY / name, tmp_path / name)
     image = tmp_path / "firmware/previous.img"
     run_program(DYAD_IMAGE, "pack", CONTROLLER, "--key", SIGNING_KEY, "--substitute", "-o", image)
-    flags = ["--scale=0.01", "--events=upgrade", "--directory", tmp_path]
+    flags = ["--scale=0.01", "--format-level=3", "--events=upgrade", "--directory", tmp_path]
 
     result = run_program(
         tmp_path / "bin/dyad", "lab", "benchmark", *flags, cwd=tmp_path, check=False
@@ -196,21 +198,20 @@ def test_benchmark_refuses_to_upgrade_from_a_substitute_image(tmp_path):
     assert list_processes(tmp_path) == []
 
 
-@pytest.mark.duration(seconds=45)
+@pytest.mark.duration(seconds=70)
 def test_campaign_with_every_kind_of_cycle_keeps_every_promise(tmp_path):
-    flags = ["--seed=1", "--cycles=20", "--directory", tmp_path]
+    flags = ["--seed=1", "--cycles=25", "--directory", tmp_path]
     result = run_program(DYAD, "lab", "campaign", *flags, *RUN_FLAGS)
 
-    assert "dyad upgrade activate" in result.stderr
     summary = result.stdout.partition("(no fault)")[2].partition("\n\n")[0]
-    assert [int(row.split()[1]) for row in summary.splitlines()[1:]] == [1] * 20 + [20]
+    assert [int(row.split()[1]) for row in summary.splitlines()[1:]] == [1] * 25 + [25]
     assert result.stdout.endswith("Verdict: PASS, every promise held\n")
 
 
 @pytest.mark.duration(seconds=30)
 def test_campaign_with_every_kind_of_drive_fault_loses_nothing(tmp_path):
     kinds = [f"{name}-drive" for name in ("failed", "hung", "slow", "corrupt", "removed")]
-    flags = ["--format-level=4", "--no-battery", "--seed=1", "--cycles=5", "--no-pause-limits"]
+    flags = ["--no-battery", "--seed=1", "--cycles=5", "--no-pause-limits"]
     flags += [*(f"--kind={kind}" for kind in kinds), "--json", "--directory", tmp_path]
     result = run_program(DYAD, "lab", "campaign", *flags)
 

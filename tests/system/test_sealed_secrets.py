@@ -1,10 +1,11 @@
-"""At format level 3, the drives hold the TLS key and the hosts' secrets only encrypted."""
+"""From format level 3, the drives hold the TLS key and the hosts' secrets only encrypted."""
 
 import os
 import re
 import secrets
 import shutil
 
+from api_harness import send_request
 from conformance.iscsi.client import HOST_IQN, get_url
 from lab_harness import CURRENT_IMAGE, DYAD, PREVIOUS_IMAGE, run_program, wait_until
 from upgrade_harness import ARRAY_OPTIONS, get_versions, wait_for_versions
@@ -47,6 +48,12 @@ def run_node_command(lab, *arguments, check=True):
     )
 
 
+def wait_for_secret_count(lab, count):
+    paths = [lab.directory / f"{slot}.log" for slot in "ab"]
+    text = f"value_count={count}"
+    wait_until(lambda: all(text in path.read_text() for path in paths), f"both to log {text}")
+
+
 def test_secrets_survive_activation_a_rotation_an_old_spare_and_a_rollback(lab, tmp_path):
     lab.create(firmware=PREVIOUS_IMAGE, format_level=2, host_iqn=HOST_IQN, **ARRAY_OPTIONS)
     first_secret = set_chap_secret(lab)
@@ -73,8 +80,55 @@ def test_secrets_survive_activation_a_rotation_an_old_spare_and_a_rollback(lab, 
     assert list_accepting_slots(lab, second_secret) == ["a", "b"]
 
 
-def test_array_whose_secret_was_lost_serves_after_a_reset_and_locks_out_chap_hosts(lab):
-    lab.create(host_iqn=HOST_IQN, **ARRAY_OPTIONS)
+def test_activation_of_level_4_verifies_the_operators_copy_of_the_secret(lab, tmp_path):
+    def expect_refusal(cause, secret_path):
+        lab.expect_failure(cause, "upgrade", "activate", "--secret-file", secret_path)
+
+    lab.create(format_level=3, **ARRAY_OPTIONS)
+    new_secret_path = write_secret(tmp_path / "array-secret")
+    expect_refusal("needs a copy of the array secret", tmp_path / "missing")
+    expect_refusal("yours differs from the array's", new_secret_path)
+    status, reply = send_request(lab, "a", "POST", "/v1/upgrade/activate")
+    assert status == 409 and "no secret_check_value" in reply["error"]["message"]
+
+    run_node_command(lab, "stage-secret", new_secret_path)
+    wait_for_secret_count(lab, 2)
+    expect_refusal("a rotation is unfinished", lab.directory / "secret")
+    assert lab.get_status()["format_level"] == 3
+    run_node_command(lab, "commit-secret", new_secret_path)
+    wait_for_secret_count(lab, 1)
+    lab.wait_until_balanced()
+
+    lab.run_command("upgrade", "activate")
+    assert lab.get_status()["format_level"] == 4
+    assert "secret_check_value" not in lab.run_command("audit").stdout
+
+
+def test_array_whose_secret_was_lost_is_not_reset_and_serves_once_it_is_restored(lab, tmp_path):
+    def restart_nodes():
+        for node in ("enclosure", "both"):
+            lab.inject_fault("restart", node)
+
+    lab.create(**ARRAY_OPTIONS)
+    history = lab.run_job("write", "rw=write bs=64k")
+    lab.inject_fault("kill", "both")
+    secret_path = lab.directory / "secret"
+    secret = secret_path.read_text()
+    write_secret(secret_path)
+    restart_nodes()
+    log_path = lab.directory / "a.log"
+    wait_until(lambda: "restore the previous secret" in log_path.read_text(), "the remedy")
+    result = run_node_command(lab, "reset-credentials", "--output", tmp_path / "new", check=False)
+    assert "would destroy the keys of the volumes" in result.stderr
+
+    secret_path.write_text(secret)
+    restart_nodes()
+    lab.wait_until_balanced()
+    run_program(DYAD, "check", history, lab.run_job("read", "rw=read bs=64k"))
+
+
+def test_level_3_array_whose_secret_was_lost_serves_after_a_reset_and_locks_out_chap_hosts(lab):
+    lab.create(format_level=3, host_iqn=HOST_IQN, **ARRAY_OPTIONS)
     certificate_path = lab.directory / "certificate.pem"
     assert not is_in_store(lab, certificate_path.read_text())
     chap_secret = set_chap_secret(lab)

@@ -17,6 +17,7 @@ HOST_FLAGS = [f"--host-nqn={HOST_NQN}", "--path-policy=all-paths"]
 ARRAY_OPTIONS = {"block_size": 512, "host_nqn": HOST_NQN}
 MIXED_SIZES = "bsrange=512-16k blockalign=512 iodepth=8"
 UNRECOVERED_READ_ERROR = 0x281
+BOTH_LAYOUTS = pytest.mark.parametrize("format_level", [3, 4])
 
 
 @pytest.fixture
@@ -118,12 +119,17 @@ def test_failed_drive_fails_only_reads_whose_data_it_holds(lab, format_level):
     verify_drives(lab, prefill_history)
 
 
+def wait_for_failed_write(lab, format_level):
+    wait_for_log_message(lab, "a drive failed its destage" if format_level == 3 else " waits: ")
+
+
+@BOTH_LAYOUTS
 @pytest.mark.parametrize("restarted_node", [None, "a", "both", "enclosure"])
-def test_writes_survive_a_full_drive_file_system(lab, file_system, restarted_node):
-    lab.create(**ARRAY_OPTIONS, drive_dir=file_system)
+def test_writes_survive_a_full_drive_file_system(lab, file_system, restarted_node, format_level):
+    lab.create(**ARRAY_OPTIONS, drive_dir=file_system, format_level=format_level)
     with lab.run_load("load", f"rw=randrw {MIXED_SIZES}", *HOST_FLAGS) as history:
         with fill_file_system(file_system):
-            wait_for_log_message(lab, "a drive failed its destage")
+            wait_for_failed_write(lab, format_level)
             if restarted_node:
                 restart_node(lab, "restart", restarted_node)
         lab.wait_until_balanced()
@@ -131,11 +137,14 @@ def test_writes_survive_a_full_drive_file_system(lab, file_system, restarted_nod
     verify_drives(lab, history)
 
 
-def test_service_resumes_when_the_owner_returns_to_a_full_drive_file_system(lab, file_system):
-    lab.create(**ARRAY_OPTIONS, drive_dir=file_system)
+@BOTH_LAYOUTS
+def test_service_resumes_when_the_owner_returns_to_a_full_drive_file_system(
+    lab, file_system, format_level
+):
+    lab.create(**ARRAY_OPTIONS, drive_dir=file_system, format_level=format_level)
     with lab.run_load("load", f"rw=randrw {MIXED_SIZES}", *HOST_FLAGS) as history:
         with fill_file_system(file_system):
-            wait_for_log_message(lab, "a drive failed its destage")
+            wait_for_failed_write(lab, format_level)
             restart_node(lab, "restart", "a")
             lab.wait_for_status(lambda status: status["state"] == "redundant", "redundancy", 10)
         lab.wait_until_balanced()
@@ -143,12 +152,16 @@ def test_service_resumes_when_the_owner_returns_to_a_full_drive_file_system(lab,
     verify_drives(lab, history)
 
 
+@BOTH_LAYOUTS
 @pytest.mark.parametrize("fault", ["", "replace a", "restart both"])
-def test_writes_survive_a_failed_drive(lab, fault):
-    lab.create(**ARRAY_OPTIONS)
+def test_writes_survive_a_failed_drive(lab, fault, format_level):
+    lab.create(**ARRAY_OPTIONS, format_level=format_level)
     with run_writer(lab) as history:
         with fail_drives(lab, "drive-07.img"):
-            wait_for_log_message(lab, "a drive failed its destage")
+            if format_level == 3:
+                wait_for_failed_write(lab, format_level)
+            else:
+                lab.wait_until_drives_are_out_of_use([7])
             lab.wait_for_writes(200)
             if fault:
                 restart_node(lab, *fault.split())
@@ -157,8 +170,9 @@ def test_writes_survive_a_failed_drive(lab, fault):
     verify_drives(lab, history)
 
 
-def test_unreadable_journal_is_replayed_after_repair(lab):
-    lab.create(**ARRAY_OPTIONS)
+@BOTH_LAYOUTS
+def test_unreadable_journal_is_replayed_after_repair(lab, format_level):
+    lab.create(**ARRAY_OPTIONS, format_level=format_level)
     with run_writer(lab) as history:
         lab.inject_fault("kill", "a")
         lab.wait_for_state("solo")
@@ -166,7 +180,7 @@ def test_unreadable_journal_is_replayed_after_repair(lab):
         lab.inject_fault("kill", "b")
         with fail_drives(lab, "drive-*.img"):
             lab.inject_fault("restart", "a")
-            wait_for_log_message(lab, "journal")
+            wait_for_log_message(lab, "journal" if format_level == 3 else "has not stored")
             assert lab.wait_for_status(bool, "a status")["state"] == "offline"
         lab.wait_for_state("solo")
         lab.wait_for_writes(500)

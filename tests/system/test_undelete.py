@@ -2,7 +2,7 @@
 
 from lab_harness import DYAD, run_program
 
-STORE_OPTIONS = {"format_level": 4, "drive_size": "256MiB", "volumes": 2}
+STORE_OPTIONS = {"drive_size": "256MiB", "volumes": 2}
 
 
 def list_names(lab, *flags):

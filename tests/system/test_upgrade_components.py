@@ -32,7 +32,6 @@ from upgrade_harness import (
     wait_for_components,
 )
 
-LEVEL_4_IMAGE = BUILD_DIRECTORY / "firmware/level-4.img"
 COMPONENTS = {
     *((slot, program) for slot in "ab" for program in ("dyad-controller", "dyad-supervisor")),
     ("enclosure", "dyad-enclosure"),
@@ -200,27 +199,27 @@ def test_check_names_a_key_that_only_the_enclosure_does_not_trust(lab, tmp_path)
 
 
 def test_checks_name_the_package_that_the_activation_needs(lab, old_version):
-    def expect_obstacle(cause):
-        for result in (
-            lab.run_command("upgrade", "check", LEVEL_4_IMAGE, check=False),
-            run_fleet_command(lab, "check", LEVEL_4_IMAGE),
-        ):
+    def expect_obstacle(cause, *other_results):
+        for result in (run_fleet_command(lab, "check", CURRENT_IMAGE), *other_results):
             assert result.returncode != 0
             assert "the activation would be refused: format level 4 needs" in result.stdout
             assert cause in result.stdout
-        assert cause in run_fleet_command(lab, "upgrade", LEVEL_4_IMAGE, "--dry-run").stdout
+        assert cause in run_fleet_command(lab, "upgrade", CURRENT_IMAGE, "--dry-run").stdout
 
     program_directory = BUILD_DIRECTORY / "previous/bin"
     lab.create(firmware=PREVIOUS_IMAGE, program_dir=program_directory, **ARRAY_OPTIONS)
     expect_obstacle("the running firmware cannot confirm")
-    lab.run_command("upgrade", "start", LEVEL_4_IMAGE, "--wait")
+    # Release 1.3.0 can never confirm the package, so this check names it and passes.
+    output = lab.run_command("upgrade", "check", CURRENT_IMAGE).stdout
+    assert "to activate: format level 4 needs the package" in output
+    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
     assert get_component_versions(lab.get_status()) == {
         **{(slot, "dyad-controller"): old_version for slot in "ab"},
         **{(slot, "dyad-supervisor"): "1.3.0 or older" for slot in "ab"},
         ("enclosure", "dyad-enclosure"): "1.3.0",
     }
     cause = "these lack it: a, b, enclosure"
-    expect_obstacle(cause)
+    expect_obstacle(cause, lab.run_command("upgrade", "check", CURRENT_IMAGE, check=False))
     assert cause in run_fleet_command(lab, "activate", "--dry-run").stdout
     assert cause in lab.run_command("upgrade", "activate", check=False).stderr
     lab.run_command("upgrade", "rollback", "--wait")

@@ -44,9 +44,9 @@ def pause_and_kill_cli(lab, command, step):
     assert f"step: {step}" in progress_line
 
 
-def wait_for_image(lab, image):
+def wait_for_image(lab, image, format_level=3):
     status = wait_for_versions(lab, [read_manifest(image)["version"]] * 2)
-    assert status["format_level"] == 3
+    assert status["format_level"] == format_level
 
 
 def run_case(lab, step, node, continuation, is_second_controller):
@@ -101,7 +101,7 @@ def test_activation_continues_after_a_fault(lab, node):
         pause_and_kill_cli(lab, ["activate"], "raise-format")
         lab.inject_fault("restart", node)
         run_upgrade_command(lab, "resume")
-        wait_for_image(lab, CURRENT_IMAGE)
+        wait_for_image(lab, CURRENT_IMAGE, format_level=4)
         lab.wait_for_writes(50)
         run_upgrade_command(lab, "rollback")
         wait_for_image(lab, PREVIOUS_IMAGE)

@@ -19,15 +19,22 @@ from .workload import ISCSI_HOSTS, NVME_HOSTS, Volume, Workload
 # The host types of each mode. A scenario's extra hosts have the last one.
 MODES = {"nvme": [NvmeHost], "iscsi": [IscsiHost], "mixed": [NvmeHost, IscsiHost]}
 # The flags of `dyad lab up` for each profile.
-PROFILES = {"level2": {"format_level": 2}, "level3": {}, "nobattery": {"no_battery": True}}
-LEVEL_3_PROFILES = ("level3", "nobattery")
+PROFILES = {
+    "level4": {},
+    "nobattery": {"no_battery": True},
+    "level3": {"format_level": 3},
+    "level2": {"format_level": 2},
+}
+LEVEL_4_PROFILES = ("level4", "nobattery")
+# From format level 3, an array survives a power loss and can be rolled back.
+JOURNALED_PROFILES = (*LEVEL_4_PROFILES, "level3")
 PLANNED_LIMIT, FAILURE_LIMIT, NO_LIMIT = 1.0, 2.0, math.inf
 
 
 class AuditedArray:
     def __init__(self, lab, seed, mode, profile):
         self.lab = lab
-        self.format_level = PROFILES[profile].get("format_level", 3)
+        self.format_level = PROFILES[profile].get("format_level", 4)
         self.host_types = MODES[mode]
         self.seed = seed
         self.random = random.Random(seed)
@@ -43,6 +50,7 @@ class AuditedArray:
         options are further flags of `dyad lab up`.
         """
         defaults = {"volumes": 2, "volume_size": "4MiB", "cache_size": "16MiB", "link_faults": True}
+        defaults["drive_size"] = "256MiB"  # A long run then reuses its segments.
         has_nvme = NvmeHost in self.host_types
         has_iscsi = IscsiHost in self.host_types and options.get("format_level") != 1
         hosts = [(NvmeHost, *entry) for entry in NVME_HOSTS.items()] if has_nvme else []

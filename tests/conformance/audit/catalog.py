@@ -14,7 +14,7 @@ class Scenario:
     function: Callable
     modes: tuple[str, ...]
     profiles: tuple[str, ...]
-    needs_older_firmware: bool  # It starts on previous.img.
+    is_upgrade: bool  # Below format level 4, it starts on previous.img.
     expected_violation: str | None
     is_repeatable: bool
     lab_options: dict
@@ -24,13 +24,13 @@ def register_scenario(
     *variants,
     modes=tuple(MODES),
     profiles=tuple(PROFILES),
-    needs_older_firmware=False,
+    is_upgrade=False,
     expected_violation=None,
     is_repeatable=True,
     **lab_options,
 ):
     """Registers function(array), or function(array, variant) for each variant."""
-    settings = modes, profiles, needs_older_firmware, expected_violation, is_repeatable, lab_options
+    settings = modes, profiles, is_upgrade, expected_violation, is_repeatable, lab_options
 
     def add_function(function):
         for variant in variants:

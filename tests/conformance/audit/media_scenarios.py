@@ -7,7 +7,7 @@ import time
 
 from lab_harness import run_program, wait_until
 
-from .audited_array import FAILURE_LIMIT, LEVEL_3_PROFILES, NO_LIMIT
+from .audited_array import FAILURE_LIMIT, JOURNALED_PROFILES, LEVEL_4_PROFILES, NO_LIMIT
 from .catalog import register_scenario
 from .multipath import STOCK_TIMEOUTS
 from .record import Request
@@ -126,7 +126,7 @@ def replace_open_drive_files(array):
     wait_for_probes(array, "a", 1000)
     result = array.lab.inject_fault("restart", "enclosure", check=False)
     if must_refuse or result.returncode != 0:
-        assert array.format_level == 3 and ".img is an old copy" in result.stderr, result
+        assert array.format_level >= 3 and ".img is an old copy" in result.stderr, result
         assert any(map(is_older_than_original, paths))
         for path in paths:
             path.with_suffix(".original").rename(path)
@@ -136,7 +136,7 @@ def replace_open_drive_files(array):
     array.workload.access_volume("read", volume)
 
 
-@register_scenario("mirrored", "solo", profiles=LEVEL_3_PROFILES)
+@register_scenario("mirrored", "solo", profiles=JOURNALED_PROFILES)
 def lose_power(array, mode):
     """Without a battery both caches are lost, so the drives must hold every acknowledged write."""
     first, second = array.choose_slots()
@@ -148,6 +148,24 @@ def lose_power(array, mode):
     array.wait_for_io()
     array.access_volumes("read")
     array.inject_fault("restart", first)
+
+
+@register_scenario("fail", "hang", "remove", profiles=LEVEL_4_PROFILES)
+def lose_two_drives_and_a_controller(array, fault):
+    indexes = array.random.sample(range(24), 2)
+    slot, _ = array.choose_slots()
+    for index in indexes:
+        array.inject_fault(f"{fault}-drive", index)
+    array.wait_for_io()
+    array.inject_fault("kill", slot)
+    array.wait_for_io()
+    array.access_volumes("read")
+    array.inject_fault("replace", slot)
+    for index in indexes:
+        array.run_command("drive", "fail", index, "--wait")
+    for index in indexes:
+        array.inject_fault("insert-drive" if fault == "remove" else "repair-drive", index)
+        array.run_command("drive", "replace", index, "--wait")
 
 
 @register_scenario("restart", "replace", modes=("mixed",))

@@ -26,7 +26,7 @@ class Case:
     seed: str  # Selects the workload, the slots and the random faults. Timing is not repeatable.
     min_duration: float = 0  # The scenario repeats on its array for at least this long.
     has_pause_limits: bool = True
-    profile: str = "level3"
+    profile: str = "level4"
 
     def __str__(self):
         return f"{self.profile}-{self.mode}-{self.scenario_name}-{self.seed}"
@@ -52,9 +52,9 @@ def run_case(case, lab, output_directory, **lab_options):
     """Returns the record, or raises AssertionError on an unexpected verdict of the checker."""
     scenario = SCENARIOS[case.scenario_name]
     lab_options |= PROFILES[case.profile]
-    if scenario.needs_older_firmware:
-        lab_options["firmware"] = PREVIOUS_IMAGE
     with open_array(lab, case, output_directory) as array:
+        if scenario.is_upgrade and array.format_level < 4:
+            lab_options["firmware"] = PREVIOUS_IMAGE
         array.start(**lab_options | scenario.lab_options)
         deadline = time.monotonic() + case.min_duration
         while True:

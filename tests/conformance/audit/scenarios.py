@@ -407,14 +407,14 @@ def revoke_and_resize_during_cut(array):
 
 @register_scenario()
 def reuse_extents(array):
-    """A solo controller writes to the home extents, so the deleted data is on the drives too."""
+    """A solo controller writes to the drives, so the deleted data is there too."""
     slot, _ = array.choose_slots()
     volume = array.create_extra_volume()
     for fault in ("kill", "restart"):
         array.workload.access_volume("write", volume)
         array.inject_fault(fault, slot)
         array.workload.access_volume("write", volume)
-        array.run_command("volume", "delete", volume.name, "--force")
+        array.run_command("volume", "delete", volume.name, "--force", "--now")
         volume = array.create_extra_volume(f"--block-size={array.random.choice([512, 4096])}")
         array.run_command("volume", "resize", volume.name, "--size=2MiB")
         volume = array.get_volumes()[volume.name]

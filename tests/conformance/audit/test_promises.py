@@ -11,7 +11,7 @@ HAS_PAUSE_LIMITS = "--no-pause-limits" not in os.environ.get("DYAD_RUN_FLAGS", "
 CASES = [
     Case(name, "nvme", "1", has_pause_limits=HAS_PAUSE_LIMITS)
     for name, scenario in SCENARIOS.items()
-    if "nvme" in scenario.modes and "level3" in scenario.profiles
+    if "nvme" in scenario.modes and "level4" in scenario.profiles
 ]
 # Up to 19 hosts share one Python thread, so on a busy machine their waits measure the client.
 CASES += [
@@ -21,6 +21,10 @@ CASES += [
     Case("change_configuration_during-pause", "mixed", "1", has_pause_limits=False),
     Case("lose_power-mirrored", "mixed", "1", has_pause_limits=False, profile="nobattery"),
     Case("kill_both_and_restart_one", "mixed", "1", has_pause_limits=False, profile="level2"),
+    Case("lose_power-solo", "nvme", "1", has_pause_limits=False, profile="level3"),
+    Case(
+        "kill_with_mixed_versions", "nvme", "1", has_pause_limits=HAS_PAUSE_LIMITS, profile="level3"
+    ),
 ]
 
 

@@ -2,9 +2,9 @@
 
 import json
 
-from lab_harness import CURRENT_IMAGE, wait_until
+from lab_harness import CURRENT_IMAGE, NEXT_IMAGE, PREVIOUS_IMAGE, wait_until
 
-from .audited_array import LEVEL_3_PROFILES
+from .audited_array import JOURNALED_PROFILES, LEVEL_4_PROFILES
 from .catalog import register_scenario
 
 
@@ -12,7 +12,12 @@ def get_image_ids(array):
     return [controller["image_id"] for controller in array.lab.get_status()["controllers"]]
 
 
-@register_scenario(profiles=LEVEL_3_PROFILES, needs_older_firmware=True, format_level=2)
+def get_new_image(array):
+    """The previous release lacks format level 4, so such an array upgrades to the next build."""
+    return NEXT_IMAGE if array.format_level == 4 else CURRENT_IMAGE
+
+
+@register_scenario(profiles=LEVEL_4_PROFILES, firmware=PREVIOUS_IMAGE, format_level=2)
 def upgrade_activate_and_roll_back(array):
     original_ids = get_image_ids(array)
     array.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
@@ -25,8 +30,8 @@ def upgrade_activate_and_roll_back(array):
 
 @register_scenario(
     modes=("mixed",),
-    profiles=LEVEL_3_PROFILES,
-    needs_older_firmware=True,
+    profiles=LEVEL_4_PROFILES,
+    firmware=PREVIOUS_IMAGE,
     format_level=1,
     is_repeatable=False,
 )
@@ -50,14 +55,14 @@ def pause_upgrade(array, step):
         upgrade = json.loads(array.lab.run_command("upgrade", "status", "--json").stdout)
         return upgrade["paused"] and upgrade["step"] == step
 
-    array.run_command("upgrade", "start", CURRENT_IMAGE, f"--pause-at={step}")
+    array.run_command("upgrade", "start", get_new_image(array), f"--pause-at={step}")
     wait_until(is_paused, f"an upgrade paused at step={step}")
 
 
 UPGRADE_STEPS = ("stage", "precheck", "evacuate", "restart", "rejoin", "restore-paths", "rebalance")
 
 
-@register_scenario(profiles=LEVEL_3_PROFILES, needs_older_firmware=True)
+@register_scenario(profiles=JOURNALED_PROFILES, is_upgrade=True)
 def roll_back_at_each_step(array):
     original_ids = get_image_ids(array)
     for step in UPGRADE_STEPS:
@@ -67,7 +72,7 @@ def roll_back_at_each_step(array):
         assert get_image_ids(array) == original_ids
 
 
-@register_scenario(profiles=LEVEL_3_PROFILES, needs_older_firmware=True)
+@register_scenario(profiles=JOURNALED_PROFILES, is_upgrade=True)
 def kill_with_mixed_versions(array):
     original_ids = get_image_ids(array)
     slot, _ = array.choose_slots()
@@ -81,11 +86,13 @@ def kill_with_mixed_versions(array):
     assert get_image_ids(array) == original_ids
 
 
-@register_scenario(modes=("mixed",), profiles=LEVEL_3_PROFILES, needs_older_firmware=True)
+@register_scenario(modes=("mixed",), profiles=JOURNALED_PROFILES, is_upgrade=True)
 def move_volumes_with_mixed_versions(array):
     original_ids = get_image_ids(array)
     slots = array.choose_slots()
-    array.run_command("upgrade", "start", CURRENT_IMAGE, f"--controller={slots[0]}", "--wait")
+    array.run_command(
+        "upgrade", "start", get_new_image(array), f"--controller={slots[0]}", "--wait"
+    )
     array.wait_for_recovery()
     for slot in slots * 25:
         for volume in array.volumes:

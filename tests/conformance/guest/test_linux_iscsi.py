@@ -98,7 +98,6 @@ def test_workload_has_no_error_through_crash_swap_upgrade_and_rollback(
 def test_database_survives_two_drive_failures_and_a_swap(guest, lab, connect_disk, wait_for_paths):
     # The cache is smaller than the database, so its pages come from the drives.
     lab.create(
-        format_level=4,
         drive_size="2GiB",
         volumes=2,
         volume_size="512MiB",

@@ -48,7 +48,7 @@ def test_sizes_names_and_portals_are_limited(lab, start_capped_lab):
 
 
 def test_extent_count_is_limited(lab, start_capped_lab):
-    start_capped_lab("a", 32 * MIB)
+    start_capped_lab("a", 32 * MIB, format_level=3)  # A volume in the store has no extents.
     # Each resize takes the space after the other volume's last extent.
     for index in range(1, 66):
         size = {"size_bytes": index << 30}

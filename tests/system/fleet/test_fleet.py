@@ -44,7 +44,9 @@ def test_dry_run_check_and_refused_upgrades_start_no_array(fleet, tmp_path):
     plan = fleet.run_json("upgrade", CURRENT_IMAGE, "--dry-run")
     assert [wave["arrays"] for wave in plan["waves"]] == [["array1"], ["array2", "array3"]]
     assert plan["estimated_seconds"] == 2 * (15 + 600)
-    assert "3 pending" in fleet.run_command("check", CURRENT_IMAGE).stdout
+    result = fleet.run_command("check", CURRENT_IMAGE, check=False)
+    assert "3 pending" in result.stdout
+    assert "every array can be upgraded, but not every one activated" in result.stderr
     for arguments, cause, exit_code in [
         (["upgrade", make_untrusted_image(tmp_path)], "untrusted", 1),
         (["upgrade", CURRENT_IMAGE, "--deadline=2020-01-31T05:30"], "the deadline passed", 1),
@@ -98,6 +100,11 @@ def test_activation_ends_each_trial_and_allows_a_rollback(fleet):
 
     fleet.run_json("upgrade", CURRENT_IMAGE, "--soak=0")
     assert list_trial_flags() == [True] * 3
+    secret_path = fleet.inventory.parent / "array2/secret"
+    moved_path = secret_path.rename(secret_path.with_name("moved"))
+    output = fleet.run_command("activate", "--dry-run", check=False).stdout
+    moved_path.rename(secret_path)
+    assert output.count("needs a copy of the array secret") == 1
     assert list_results(fleet.run_json("activate")) == ["done"] * 3
     assert list_trial_flags() == [False] * 3
     assert list_results(fleet.run_json("rollback")) == ["done"] * 3
