@@ -425,7 +425,7 @@ paths:
         content:
           application/json:
             schema: {type: object, required: [owner], properties: {owner: {enum: [a, b, auto]}}}
-            example: {owner: b}
+            example: {owner: a}
       responses: *volume_responses
   /v1/volumes/{volume}/limits:
     post:
@@ -509,7 +509,6 @@ paths:
   /v1/pool/scrub:
     post:
       summary: Begin a scrub unless one is running, at format level 4
-      x-example-status: 409
       parameters: [*key]
       responses: &pool_responses {"200": *pool_response, default: *error}
   /v1/pool/abandon-drives:
@@ -534,7 +533,6 @@ paths:
     get:
       summary: List one part of the ranges that give media errors, at format level 4
       description: Only the volume's owner answers. Its partner returns 503.
-      x-example-status: 409
       parameters:
         - {name: offset_bytes, in: query, schema: {type: integer}, description: The previous part's next_offset_bytes.}
       responses:
@@ -562,15 +560,14 @@ paths:
       parameters: [*key]
       responses: *pool_responses
   /v1/drives/{index}/fail:
-    parameters: &drive_index
+    parameters:
       - {name: index, in: path, required: true, schema: {type: integer}, example: 3}
     post:
       summary: Stop using a drive and rebuild it, unless data could lose its last copy
-      x-example-status: 409
       parameters: [*key]
       responses: *pool_responses
   /v1/drives/{index}/replace:
-    parameters: *drive_index
+    parameters: [{name: index, in: path, required: true, schema: {type: integer}, example: 4}]
     post:
       summary: Take the drive in a failed one's bay into use, as a blank drive
       x-example-status: 409
