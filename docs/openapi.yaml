@@ -245,6 +245,7 @@ paths:
                         uuid: {type: string}
                         nsid: {type: integer}
                         size_bytes: {type: integer}
+                        used_bytes: {type: [integer, "null"]}
                         snapshot_count: {type: integer}
                         deletion_time: {type: string}
                         expiry_time: {type: string}
@@ -1332,6 +1333,8 @@ components:
         time: {type: string}
         expiry_time: {type: [string, "null"]}
         locked: {type: boolean}
+        used_bytes: *measured_bytes
+        referenced_bytes: *measured_bytes
         volume_count: {type: integer}
         volumes:
           type: array
@@ -1340,6 +1343,8 @@ components:
             properties:
               name: {type: string}
               size_bytes: {type: integer}
+              used_bytes: *measured_bytes
+              referenced_bytes: *measured_bytes
               deleted: {type: boolean}
     Schedule:
       type: object

@@ -197,6 +197,25 @@ def test_a_lock_protects_the_snapshot_and_its_volume_until_it_expires(array):
     array.run_command("volume", "delete", "vol2", "--force")
 
 
+@pytest.mark.duration(seconds=20)
+def test_a_nearly_full_pool_erases_only_what_may_expire_early(lab):
+    lab.create(drive_size="128MiB", cache_size="16MiB", volumes=1)
+    usable_mib = lab.wait_until_balanced()["pool"]["usable_bytes"] >> 20
+    lab.run_command("snapshot", "create", "manual", "vol1")
+    for name, percent in [("gone", 20), ("large", 78)]:
+        lab.run_command("volume", "create", name, f"--size={usable_mib * percent // 100}MiB")
+        lab.run_job(name, f"filename={name} rw=write bs=1m iodepth=4")
+        if name == "gone":
+            lab.run_command("volume", "delete", name, "--force")
+    lab.wait_for_status(
+        lambda status: "expired_early" in [warning["code"] for warning in status["warnings"]],
+        "the warning",
+    )
+    assert lab.run_json("volume", "list", "--deleted")["volumes"] == []
+    assert list_snapshots(lab) == ["manual"]
+    assert "under 5% free" in lab.run_command("events").stdout
+
+
 def test_snapshots_follow_their_volume_through_its_deletion(array):
     array.run_command("snapshot", "create", "pair", "vol1", "vol2")
     array.run_command("volume", "delete", "vol1")

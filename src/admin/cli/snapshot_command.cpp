@@ -29,12 +29,13 @@ std::string format_snapshot_volumes(const Json& snapshot) {
 }
 
 std::string format_snapshots(const Json& snapshots) {
-  TextTable table{{"NAME", "TIME", "KIND", "EXPIRES", "LOCKED", "VOLUMES"}};
+  TextTable table{{"NAME", "TIME", "KIND", "EXPIRES", "LOCKED", "USED", "REFERENCED", "VOLUMES"}};
   for (const Json& snapshot : snapshots) {
-    table.push_back({format_member(snapshot, "name"), format_member(snapshot, "time"),
-                     format_member(snapshot, "kind"), format_member(snapshot, "expiry_time"),
-                     snapshot.at("locked") == true ? "yes" : "no",
-                     format_snapshot_volumes(snapshot)});
+    table.push_back(
+        {format_member(snapshot, "name"), format_member(snapshot, "time"),
+         format_member(snapshot, "kind"), format_member(snapshot, "expiry_time"),
+         snapshot.at("locked") == true ? "yes" : "no", format_size_member(snapshot, "used_bytes"),
+         format_size_member(snapshot, "referenced_bytes"), format_snapshot_volumes(snapshot)});
   }
   return format_table(table);
 }

@@ -117,10 +117,11 @@ void add_clone_command(const Command& parent) {
 }
 
 std::string format_deleted_volumes(const Json& list) {
-  TextTable table{{"NAME", "UUID", "SIZE", "SNAPSHOTS", "DELETED", "EXPIRES"}};
+  TextTable table{{"NAME", "UUID", "SIZE", "USED", "SNAPSHOTS", "DELETED", "EXPIRES"}};
   for (const Json& volume : list.at("volumes")) {
     table.push_back({format_member(volume, "name"), format_member(volume, "uuid"),
                      format_size_member(volume, "size_bytes"),
+                     format_size_member(volume, "used_bytes"),
                      format_member(volume, "snapshot_count"),
                      format_member(volume, "deletion_time"), format_member(volume, "expiry_time")});
   }

@@ -1,6 +1,7 @@
 #include "controller/control_plane/snapshot_commands.h"
 
 #include "common/config/schedule_edits.h"
+#include "controller/control_plane/early_expiry.h"
 
 namespace dyad {
 namespace {
@@ -8,7 +9,7 @@ namespace {
 Status check_snapshot_possible(const ArrayView& view, const wire::ArrayConfig& config,
                                const SnapshotSpec& spec, const VolumeList& volumes) {
   RETURN_IF_ERROR(check_new_snapshot(config, *view.records, spec, volumes));
-  return {};
+  return check_space_for_snapshot(view);
 }
 
 StatusOr<wire::SnapshotMember> find_clone_origin(const ArrayView& view, const CloneSpec& spec,

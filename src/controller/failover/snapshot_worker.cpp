@@ -1,7 +1,7 @@
 #include "controller/failover/snapshot_worker.h"
 
-#include "common/base/log.h"
 #include "common/config/retention_edits.h"
+#include "controller/control_plane/early_expiry.h"
 #include "controller/control_plane/snapshot_commands.h"
 
 namespace dyad {
@@ -10,6 +10,7 @@ namespace {
 constexpr Duration partner_grace_period = 1s;
 constexpr Duration worker_retry_delay = 100ms;
 constexpr Duration maintenance_interval = 1s;
+constexpr Duration space_check_interval = 500ms;
 // A schedule that cannot proceed delays the others by this much.
 constexpr Duration schedule_timeout = 300ms;
 constexpr Duration restore_timeout = 10s;
@@ -23,6 +24,7 @@ SnapshotWorker::SnapshotWorker(Services services) : services_(std::move(services
   tasks_.spawn(run_schedules());
   tasks_.spawn(run_restores());
   tasks_.spawn(run_expiry());
+  tasks_.spawn(run_early_expiry());
   tasks_.spawn(run_maintenance());
 }
 
@@ -104,6 +106,21 @@ Task<> SnapshotWorker::run_expiry() {
     co_await condition_.wait_until(has_work);
     const Status status = co_await commit_mutation(erase);
     co_await condition_.sleep_for(status.ok() ? worker_retry_delay / 10 : worker_retry_delay);
+  }
+}
+
+Task<> SnapshotWorker::run_early_expiry() {
+  const auto has_work = [this] {
+    return get_config().store().early_expiries().expected_bytes() > 0 ||
+           find_next_expiry_time(get_config(), *services_.store.get_state().records);
+  };
+  for (;;) {
+    co_await condition_.wait_until(has_work);
+    if (is_early_expiry_due(services_.control_plane.get_view())) {
+      const Status status = co_await commit_mutation(apply_early_expiry);
+      status.IgnoreError();
+    }
+    co_await condition_.sleep_for(space_check_interval);
   }
 }
 

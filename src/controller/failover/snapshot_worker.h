@@ -41,6 +41,7 @@ class SnapshotWorker {
   Task<> run_restores();
   Task<> finish_restore(std::string undo_name);
   Task<> run_expiry();
+  Task<> run_early_expiry();
   Task<> run_maintenance();
   Task<Status> commit_mutation(ArrayMutation mutation);
 

@@ -1,6 +1,7 @@
 // The deletion of volumes, and its reversal.
 #include <nlohmann/json.hpp>
 
+#include "common/base/units.h"
 #include "common/config/volume_deletion.h"
 #include "controller/management/api/documents.h"
 #include "controller/management/api/routes.h"

@@ -41,6 +41,11 @@ ArrayMutation guard_mutation(ArrayMutation mutation, std::optional<uint64_t> req
     RETURN_IF_ERROR(mutation(view, config, records));
     RETURN_IF_ERROR(reconcile_host_groups(config));
     RETURN_IF_ERROR(check_mapping_changes(token, *view.config, config));
+    // A new volume takes the NSID of a deleted one if no other is free.
+    RETURN_IF_ERROR(config.store().deleted_volumes_size() <
+                            view.config->store().deleted_volumes_size()
+                        ? check_role(token, Role::admin, "erasing a deleted volume for its NSID")
+                        : Status());
     append_audit_entry(config, audit_entry);
     if (request_id) {
       record_request(config, *request_id);

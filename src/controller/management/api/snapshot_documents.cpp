@@ -1,27 +1,30 @@
 #include "controller/management/api/snapshot_documents.h"
 
-#include <absl/time/time.h>
-
 #include <nlohmann/json.hpp>
 
+#include "common/base/units.h"
 #include "common/config/schedule_edits.h"
 #include "common/config/snapshot_edits.h"
 
 namespace dyad::api {
 namespace {
 
-Json describe_unix_time(int64_t unix_time_ms) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMillis(unix_time_ms),
-                          absl::UTCTimeZone());
+// Returns null until one of them has been measured.
+Json sum_member_bytes(const Json& members, const char* key) {
+  std::optional<uint64_t> total_bytes;
+  for (const Json& member : members) {
+    if (const Json& byte_count = member.at(key); !byte_count.is_null()) {
+      total_bytes = total_bytes.value_or(0) + byte_count.get<uint64_t>();
+    }
+  }
+  return total_bytes ? Json(*total_bytes) : Json();
 }
 
 }  // namespace
 
-int64_t get_unix_time_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
-
 Json describe_deadline(const ArrayView& view, uint64_t time_us) {
   const auto remaining_us = static_cast<int64_t>(time_us - view.retention_time_us);
-  return describe_unix_time(get_unix_time_ms() + remaining_us / 1000);
+  return format_unix_time(get_unix_time_ms() + remaining_us / 1000);
 }
 
 SnapshotDescriber::SnapshotDescriber(const ArrayView& view) : view_(view) {
@@ -47,17 +50,22 @@ Json SnapshotDescriber::describe_snapshot(const wire::Snapshot& snapshot,
       {"name", snapshot.name()},
       {"id", snapshot.id()},
       {"kind", kind_names.at(wire::Snapshot::Kind_IsValid(snapshot.kind()) ? snapshot.kind() : 0)},
-      {"time", describe_unix_time(snapshot.unix_time_ms())},
+      {"time", format_unix_time(snapshot.unix_time_ms())},
       {"expiry_time", expiry_time_us != 0 ? describe_deadline(view_, expiry_time_us) : Json()},
       {"locked", snapshot.is_locked()},
+      {"used_bytes", sum_member_bytes(members, "used_bytes")},
+      {"referenced_bytes", sum_member_bytes(members, "referenced_bytes")},
       {"volume_count", snapshot.members_size()},
       {"volumes", std::move(members)}};
 }
 
 Json SnapshotDescriber::describe_member(const wire::SnapshotMember& member,
                                         const wire::VolumeConfig& volume) const {
+  const VersionUsage* usage = view_.space->find_version(volume.family_id(), member.version_id());
   return {{"name", volume.name()},
           {"size_bytes", member.size_bytes()},
+          {"used_bytes", usage != nullptr ? Json(usage->used_bytes) : Json()},
+          {"referenced_bytes", usage != nullptr ? Json(usage->referenced_bytes) : Json()},
           {"deleted", is_deleted(volume)}};
 }
 
@@ -102,12 +110,14 @@ Json describe_schedule(const ArrayView& view, const wire::ScheduleConfig& schedu
 }
 
 Json describe_deleted_volume(const ArrayView& view, const wire::VolumeConfig& volume) {
+  const VolumeUsage* usage = view.space->find_volume(volume.id());
   return {{"name", volume.name()},
           {"uuid", format_uuid(volume.uuid())},
           {"nsid", volume.nsid()},
           {"size_bytes", volume.size_bytes()},
+          {"used_bytes", usage != nullptr ? Json(usage->referenced_bytes) : Json()},
           {"snapshot_count", volume.snapshot_count()},
-          {"deletion_time", describe_unix_time(volume.deletion().unix_time_ms())},
+          {"deletion_time", format_unix_time(volume.deletion().unix_time_ms())},
           {"expiry_time", describe_deadline(view, volume.deletion().expiry_time_us())}};
 }
 

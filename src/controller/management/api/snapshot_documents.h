@@ -7,7 +7,6 @@
 
 namespace dyad::api {
 
-int64_t get_unix_time_ms();
 // Returns when the retention clock will read `time_us`, by this machine's clock.
 Json describe_deadline(const ArrayView& view, uint64_t time_us);
 

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/base/units.h"
 #include "common/config/credentials.h"
 #include "common/config/luns.h"
 #include "common/config/schedule_edits.h"

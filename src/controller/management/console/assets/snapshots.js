@@ -6,7 +6,7 @@ import { formatDuration, formatSize } from "./format.js";
 export const listedSnapshotCount = 100;
 const listedVolumeCount = 4;
 
-const formatTime = (time) => time?.replace("T", " ").replace("Z", "") ?? "never";
+const formatTime = (time) => time?.replace("T", " ").slice(0, 19) ?? "never";
 
 // setContent keeps a button that looks the same, so its attributes must determine its command.
 function createButton(command, target, label, isDisabled) {
@@ -21,11 +21,12 @@ function summarizeNames(names) {
 }
 
 export function createSnapshotTable(snapshots, isReadOnly) {
-  const rows = snapshots.map(({ name, time, kind, expiry_time, locked, volumes }) => [
+  const rows = snapshots.map(({ name, time, kind, expiry_time, locked, used_bytes, volumes }) => [
     createText(name),
     formatTime(time),
     locked ? createBadge("info", `${kind}, locked`) : kind,
     formatTime(expiry_time),
+    formatSize(used_bytes),
     summarizeNames(volumes.map((volume) => volume.name + (volume.deleted ? " (deleted)" : ""))),
     createElement(
       "div",
@@ -35,7 +36,7 @@ export function createSnapshotTable(snapshots, isReadOnly) {
       createButton("delete", name, "Delete", isReadOnly || locked),
     ),
   ]);
-  return createTable(["Name", "Time (UTC)", "Kind", "Expires", "Volumes", ""], rows.reverse());
+  return createTable(["Name", "Time (UTC)", "Kind", "Expires", "Used", "Volumes", ""], rows.reverse());
 }
 
 export function createScheduleTable(schedules) {
