@@ -113,16 +113,4 @@ void rejoin_controller(wire::ArrayConfig& config, Slot slot) {
   config.mutable_slots(static_cast<int>(slot))->set_drained(false);
 }
 
-bool is_request_applied(const wire::ArrayConfig& config, uint64_t request_id) {
-  return std::ranges::count(config.recent_request_ids(), request_id) > 0;
-}
-
-void record_request(wire::ArrayConfig& config, uint64_t request_id) {
-  auto& request_ids = *config.mutable_recent_request_ids();
-  request_ids.Add(request_id);
-  if (request_ids.size() > max_recent_request_count) {
-    request_ids.erase(request_ids.begin(), request_ids.end() - max_recent_request_count);
-  }
-}
-
 }  // namespace dyad

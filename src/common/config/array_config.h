@@ -81,9 +81,4 @@ inline const wire::SlotConfig& get_slot_config(const wire::ArrayConfig& config, 
   return config.slots(static_cast<int>(slot));
 }
 
-// The configuration lists the IDs of its latest changes, so that a retry can be recognized.
-constexpr int max_recent_request_count = 256;
-bool is_request_applied(const wire::ArrayConfig& config, uint64_t request_id);
-void record_request(wire::ArrayConfig& config, uint64_t request_id);
-
 }  // namespace dyad

@@ -194,22 +194,21 @@ Status SecretSealer::create_data_key(wire::ArrayConfig& config, RandomSource fil
   return {};
 }
 
-std::string serialize_stored_config(const wire::ArrayConfig& config) {
+std::string serialize_stored_config(wire::ArrayConfig config) {
   if (!config.has_sealed_secrets()) {
     return encode_stored_config(config);
   }
-  wire::ArrayConfig stored = config;
   wire::AccessConfig placeholder;
   placeholder.set_certificate_pem(config.sealed_secrets().placeholder_certificate_pem());
   placeholder.set_private_key_pem(config.sealed_secrets().placeholder_private_key_pem());
-  copy_secrets(placeholder, *stored.mutable_access());
-  for (wire::HostConfig& host : *stored.mutable_hosts()) {
+  copy_secrets(placeholder, *config.mutable_access());
+  for (wire::HostConfig& host : *config.mutable_hosts()) {
     copy_secrets(host, host, [](const std::string&) { return sealed_marker; });
   }
-  for (int index = 0; index < stored.store().families_size(); ++index) {
-    stored.mutable_store()->mutable_families(index)->clear_key();
+  for (int index = 0; index < config.store().families_size(); ++index) {
+    config.mutable_store()->mutable_families(index)->clear_key();
   }
-  return encode_stored_config(stored);
+  return encode_stored_config(config);
 }
 
 void replace_lost_secrets(wire::ArrayConfig& config, const wire::AccessConfig& access) {

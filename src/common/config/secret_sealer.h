@@ -40,7 +40,7 @@ class SecretSealer {
 };
 
 // Serializes the stored form of a configuration whose secrets have not changed since seal_secrets.
-std::string serialize_stored_config(const wire::ArrayConfig& config);
+std::string serialize_stored_config(wire::ArrayConfig config);
 
 // Converts the stored form to an open form without the data key. The array gets the certificate of
 // `access`, and each host that had a secret gets a random one, which locks it out.

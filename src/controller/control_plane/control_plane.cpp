@@ -7,6 +7,13 @@ std::string_view to_string(RedundancyState state) {
   return names.at(static_cast<size_t>(state));
 }
 
+ArrayMutation to_array_mutation(RecordMutation mutation) {
+  return [mutation = std::move(mutation)](const ArrayView& view, wire::ArrayConfig& /*config*/,
+                                          RecordEditor& records) mutable {
+    return mutation(view, records);
+  };
+}
+
 ArrayMutation to_array_mutation(ConfigMutation mutation) {
   return [mutation = std::move(mutation)](const ArrayView& view, wire::ArrayConfig& config,
                                           RecordEditor& /*records*/) mutable {

@@ -86,6 +86,9 @@ struct VersionUpdate {
   ArrayMutation mutation;
 };
 
+using RecordMutation = Callback<Status(const ArrayView& view, RecordEditor& records)>;
+
+ArrayMutation to_array_mutation(RecordMutation mutation);
 ArrayMutation to_array_mutation(ConfigMutation mutation);
 
 // All functions and callbacks run on the control reactor.
@@ -110,6 +113,11 @@ class ControlPlane {
   virtual void update_versions(VersionUpdate update, TimePoint /*deadline*/,
                                Callback<void(Status)> on_done) {
     update_array(std::move(update.mutation), std::move(on_done));
+  }
+
+  // The same for a change of records alone. It does not copy, check or store the configuration.
+  virtual void update_records(RecordMutation mutation, Callback<void(Status)> on_done) {
+    update_array(to_array_mutation(std::move(mutation)), std::move(on_done));
   }
 
   // Reads a page of any table from the enclosure. It has every change that was complete before the

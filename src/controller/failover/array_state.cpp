@@ -1,5 +1,6 @@
 #include "controller/failover/array_state.h"
 
+#include "common/config/record_fields.h"
 #include "common/config/secret_sealer.h"
 #include "common/config/stored_config.h"
 #include "common/config/volume_edits.h"
@@ -9,11 +10,42 @@
 namespace dyad {
 namespace {
 
-Status decode_pool_halves(ReservationTable& table, ArrayState& state) {
+const Reservation* find_reservation(const ReservationTable& table, VolumeId id) {
+  const auto entry = table.reservations.find(id);
+  return entry != table.reservations.end() ? &entry->second : nullptr;
+}
+
+StatusOr<std::shared_ptr<const wire::ArrayConfig>> decode_config(const ReservationTable& table,
+                                                                 VersionRange readable_levels,
+                                                                 SecretSealer& sealer) {
+  ASSIGN_OR_RETURN(wire::ArrayConfig config,
+                   decode_stored_config(table.reservations.at(system_volume_id).value));
+  if (readable_levels.contains(config.format_level()) &&
+      has_feature(config.format_level(), Feature::store)) {
+    RETURN_IF_ERROR(load_host_reservations({}, table.records, config));
+  }
+  RETURN_IF_ERROR(validate_array_config(config, table.drive_bytes));
+  RETURN_IF_ERROR(sealer.open_secrets(config));
+  return std::make_shared<const wire::ArrayConfig>(std::move(config));
+}
+
+// Returns the configuration of `previous` with the host reservations of `records`.
+StatusOr<std::shared_ptr<const wire::ArrayConfig>> update_host_reservations(
+    const ArrayState& previous, const RecordSet& records) {
+  if (records.has_same_table(*previous.records, RecordTable::host_reservations)) {
+    return previous.config;
+  }
+  auto config = std::make_shared<wire::ArrayConfig>(*previous.config);
+  RETURN_IF_ERROR(load_host_reservations(*previous.records, records, *config));
+  return config;
+}
+
+Status decode_pool_halves(const ReservationTable& table, ArrayState& state) {
   const std::vector<Extent> extents = list_extents(state.config->journal_pool().extents());
   for (const Slot slot : all_slots) {
+    const Reservation* stored = find_reservation(table, get_pool_half_id(slot));
     const Reservation& half = state.pool_halves[to_index(slot)] =
-        std::move(table.reservations[get_pool_half_id(slot)]);
+        stored != nullptr ? *stored : Reservation();
     if (!extents.empty() && half.extents != std::vector{extents[to_index(slot)]}) {
       return make_input_error(
           "the reservation of the journal pool's half {} differs from the configuration",
@@ -37,15 +69,14 @@ StatusOr<VolumeState> decode_volume(const wire::VolumeConfig& config, Reservatio
       .config = &config, .reservation = std::move(reservation), .record = std::move(record)};
 }
 
-Status decode_partitions(ReservationTable& table, ArrayState& state) {
+Status decode_partitions(const ReservationTable& table, ArrayState& state) {
   for (const wire::PartitionConfig& config : state.config->store().partitions()) {
-    if (auto reservation = table.reservations.extract(config.id())) {
-      if (reservation.mapped().extents != list_partition_extents(config)) {
+    if (const Reservation* reservation = find_reservation(table, config.id())) {
+      if (reservation->extents != list_partition_extents(config)) {
         return make_input_error("the reservation of partition {} differs from the configuration",
                                 config.id());
       }
-      state.partitions[config.id()] = {.config = &config,
-                                       .reservation = std::move(reservation.mapped())};
+      state.partitions[config.id()] = {.config = &config, .reservation = *reservation};
     }
   }
   for (const auto& [volume_id, volume] : state.volumes) {
@@ -68,8 +99,10 @@ ReservationTable apply_transaction(const ArrayState& state,
                                    const ReservationTransaction& transaction) {
   ReservationTable table{.generation = state.generation + 1,
                          .drive_bytes = state.drive_bytes,
-                         .reservations = transaction.updates};
-  table.reservations.try_emplace(system_volume_id, state.system_volume);
+                         .reservations = transaction.updates,
+                         .records = *state.records};
+  table.records.apply_changes(transaction.record_changes);
+  table.reservations.try_emplace(system_volume_id, *state.system_volume);
   for (const Slot slot : all_slots) {
     table.reservations.try_emplace(get_pool_half_id(slot), state.pool_halves[to_index(slot)]);
   }
@@ -102,29 +135,29 @@ Status check_stored_formats(const ArrayState& state) {
 
 }  // namespace
 
-StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange readable_levels,
+StatusOr<ArrayState> decode_array_state(const ReservationTable& table, VersionRange readable_levels,
                                         const ArrayState& previous, SecretSealer& sealer) {
-  auto system_volume = table.reservations.extract(system_volume_id);
-  if (!system_volume) {
+  const Reservation* system_volume = find_reservation(table, system_volume_id);
+  if (system_volume == nullptr) {
     return make_error(StatusCode::kFailedPrecondition, "the drives hold no array");
   }
   ArrayState state{.generation = table.generation,
                    .drive_bytes = table.drive_bytes,
-                   .system_volume = std::move(system_volume.mapped()),
+                   .system_volume = previous.system_volume,
                    .config = previous.config,
-                   .records = std::make_shared<RecordSet>(std::move(table.records))};
-  if (state.config == nullptr || state.system_volume.value != previous.system_volume.value) {
-    ASSIGN_OR_RETURN(wire::ArrayConfig config, decode_stored_config(state.system_volume.value));
-    RETURN_IF_ERROR(validate_array_config(config, table.drive_bytes));
-    RETURN_IF_ERROR(sealer.open_secrets(config));
-    state.config = std::make_shared<wire::ArrayConfig>(std::move(config));
+                   .records = std::make_shared<RecordSet>(table.records)};
+  if (state.config == nullptr || *system_volume != *previous.system_volume) {
+    state.system_volume = std::make_shared<Reservation>(*system_volume);
+    ASSIGN_OR_RETURN(state.config, decode_config(table, readable_levels, sealer));
+  } else if (readable_levels.contains(state.config->format_level())) {
+    ASSIGN_OR_RETURN(state.config, update_host_reservations(previous, table.records));
   }
   if (!readable_levels.contains(state.config->format_level())) {
     return state;
   }
   for (const wire::VolumeConfig* config : list_stored_volumes(*state.config)) {
-    if (auto reservation = table.reservations.extract(config->id())) {
-      ASSIGN_OR_RETURN(VolumeState volume, decode_volume(*config, std::move(reservation.mapped())));
+    if (const Reservation* reservation = find_reservation(table, config->id())) {
+      ASSIGN_OR_RETURN(VolumeState volume, decode_volume(*config, *reservation));
       state.holder_change_count += volume.reservation.epoch - first_epoch;
       state.volumes[config->id()] = std::move(volume);
     }
@@ -136,6 +169,7 @@ StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange rea
 
 Status check_transaction_result(const ArrayState& state, const ReservationTransaction& transaction,
                                 SecretSealer sealer) {
+  RETURN_IF_ERROR(check_record_changes(transaction.record_changes));
   const StatusOr<ArrayState> result =
       decode_array_state(apply_transaction(state, transaction), format_levels, state, sealer);
   const Status status = result.ok() ? check_stored_formats(*result) : result.status();

@@ -40,9 +40,11 @@ struct PartitionState {
 struct ArrayState {
   uint64_t generation = 0;
   uint64_t drive_bytes = 0;
-  Reservation system_volume;
+  // At format level 4, its epoch counts the changes of its value. So a controller notices a change
+  // that a later one has undone. The pointer changes only with the reservation.
+  std::shared_ptr<const Reservation> system_volume;
   std::shared_ptr<const wire::ArrayConfig> config;
-  // The mirrored tables. The pointer changes only when they may have.
+  // The mirrored tables.
   std::shared_ptr<const RecordSet> records = std::make_shared<RecordSet>();
   // Empty if this firmware cannot read the format level.
   std::map<VolumeId, VolumeState> volumes;
@@ -57,7 +59,7 @@ struct ArrayState {
 };
 
 // Shares the configuration of `previous` if it has not changed.
-StatusOr<ArrayState> decode_array_state(ReservationTable table, VersionRange readable_levels,
+StatusOr<ArrayState> decode_array_state(const ReservationTable& table, VersionRange readable_levels,
                                         const ArrayState& previous, SecretSealer& sealer);
 
 // Fails with kInvalidArgument unless any firmware that reads the resulting format level can boot

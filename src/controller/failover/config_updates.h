@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <variant>
 
 #include "controller/control_plane/control_plane.h"
 
@@ -11,7 +12,7 @@ namespace dyad {
 class ConfigUpdates {
  public:
   struct Update {
-    ArrayMutation mutation;
+    std::variant<ArrayMutation, RecordMutation> mutation;
     Callback<void(Status)> on_done;
     uint64_t generation = 0;  // The generation that stored it.
   };

@@ -331,25 +331,36 @@ Task<Status> Coordinator::commit_transition(const Transition& transition) {
 }
 
 Task<> Coordinator::apply_config_update(ConfigUpdates::Update update) {
-  wire::ArrayConfig config = *store_.get_state().config;
-  retention_clock_.stamp_config(config, reactor_.get_time());
-  RecordEditor records(*store_.get_state().records);
-  Status status = update.mutation(get_view(), config, records);
-  if (status.ok()) {
-    remove_erased_members(*store_.get_state().config, config, records);
-  }
-  status = status.ok() ? validate_array_config(config, store_.get_state().drive_bytes) : status;
-  status = status.ok() ? check_new_feature_use(*store_.get_state().config, config) : status;
-  status = status.ok() ? store_.seal_secrets(config) : status;
-  if (!status.ok()) {
-    update.on_done(status);
+  const StatusOr<Transition> transition =
+      std::visit([this](auto& mutation) { return plan_update(mutation); }, update.mutation);
+  if (!transition.ok()) {
+    update.on_done(transition.status());
     co_return;
   }
-  Transition transition =
-      plan_config_change(store_.get_state(), observe(), config, options_.initial_lsn);
-  transition.transaction.record_changes = records.get_changes();
-  status = co_await commit_transition(transition);
+  const Status status = co_await commit_transition(*transition);
   config_updates_.record_outcome(std::move(update), status, store_.get_state().generation);
+}
+
+StatusOr<Transition> Coordinator::plan_update(ArrayMutation& mutation) {
+  const ArrayState& state = store_.get_state();
+  wire::ArrayConfig config = *state.config;
+  retention_clock_.stamp_config(config, reactor_.get_time());
+  RecordEditor records(*state.records);
+  RETURN_IF_ERROR(mutation(get_view(), config, records));
+  remove_erased_members(*state.config, config, records);
+  RETURN_IF_ERROR(validate_array_config(config, state.drive_bytes));
+  RETURN_IF_ERROR(check_new_feature_use(*state.config, config));
+  RETURN_IF_ERROR(store_.seal_secrets(config));
+  Transition transition = plan_config_change(state, observe(), config, options_.initial_lsn);
+  add_record_changes(transition, records);
+  return transition;
+}
+
+StatusOr<Transition> Coordinator::plan_update(RecordMutation& mutation) const {
+  RecordEditor records(*store_.get_state().records);
+  RETURN_IF_ERROR(mutation(get_view(), records));
+  return Transition{.transaction = {.expected_generation = store_.get_state().generation,
+                                    .record_changes = records.get_changes()}};
 }
 
 void Coordinator::adopt_new_state() {

@@ -62,6 +62,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
 
   ArrayView get_view() const override;
   void update_array(ArrayMutation mutation, Callback<void(Status)> on_done) override;
+  void update_records(RecordMutation mutation, Callback<void(Status)> on_done) override;
   void read_records(RecordTable table, const RecordRange& range,
                     Callback<void(StatusOr<RecordPage>)> on_done) override {
     store_.read_records(table, range, std::move(on_done));
@@ -93,6 +94,8 @@ class Coordinator : public ControlPlane, public CatalogSource {
   Task<bool> commit_store_change();
   Task<Status> commit_transition(const Transition& transition);
   Task<> apply_config_update(ConfigUpdates::Update update);
+  StatusOr<Transition> plan_update(ArrayMutation& mutation);
+  StatusOr<Transition> plan_update(RecordMutation& mutation) const;
   void adopt_new_state();
   bool assign_volumes();
   Lsn sum_unannounced_checkpoints() const;

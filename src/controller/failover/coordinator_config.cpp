@@ -38,6 +38,11 @@ void Coordinator::start_snapshot_services() {
       .get_unix_time = options_.get_unix_time});
 }
 
+void Coordinator::update_records(RecordMutation mutation, Callback<void(Status)> on_done) {
+  config_updates_.enqueue_update({.mutation = std::move(mutation), .on_done = std::move(on_done)});
+  wake_loop();
+}
+
 // The periodic heartbeat also answers the request, in case the partner is slow.
 void Coordinator::confirm_config(Callback<void(Status)> on_done) {
   confirmations_.add_request(std::move(on_done), reactor_.get_time() + confirmation_timeout);

@@ -6,7 +6,8 @@
 
 namespace dyad {
 
-// Stores the owners' changes of host reservations in the configuration (safety rule 10).
+// Stores the owners' changes of host reservations in the configuration (safety rule 10), or at
+// format level 4 in its records.
 //
 // All waiting changes share one transaction, and the next begins only after the partner has applied
 // it. So hosts cannot advance the generation fast enough to starve the partner's transactions.
@@ -26,7 +27,11 @@ class HostReservationStore {
   };
 
   void start_transaction();
-  Status apply_batch(const ArrayView& view, wire::ArrayConfig& config);
+  // Calls `store_state` for each volume whose state changes.
+  using StateStorer = absl::FunctionRef<void(int volume_index, const std::string& state)>;
+  void apply_batch(const ArrayView& view, StateStorer store_state);
+  Status edit_config(const ArrayView& view, wire::ArrayConfig& config);
+  Status edit_records(const ArrayView& view, RecordEditor& records);
   void finish_transaction(const Status& status);
 
   ControlPlane& control_plane_;
@@ -34,6 +39,7 @@ class HostReservationStore {
   std::unique_ptr<Timer> pause_timer_;
   std::vector<ReservationChange> queued_;
   std::vector<Entry> batch_;
+  bool uses_records_ = false;  // The last transaction found format level 4.
 };
 
 }  // namespace dyad

@@ -1,5 +1,7 @@
 #include "controller/failover/observer_feed.h"
 
+#include "common/config/record_fields.h"
+
 #include "controller/datapath/mirror/mirror_session.h"
 
 namespace dyad {
@@ -31,7 +33,7 @@ void ObserverFeed::note_assignments(const ArrayState& state, const Observations&
   }
   const bool has_joiner = observations.session && !observations.is_partner_drained;
   OwnershipSummary summary{.generation = state.generation,
-                           .takeover_count = state.config->takeover_count()};
+                           .takeover_count = get_takeover_count(*state.config, *state.records)};
   for (const VolumeAssignment& assignment : assignments) {
     const bool is_mirrored = assignment.record.has_partner();
     summary.is_any_volume_mirrored |= is_mirrored;

@@ -29,7 +29,7 @@ struct RevocationTracker::HostChange {
 void RevocationTracker::update_state(const ArrayState& state) {
   std::erase_if(volumes_, [&](const auto& entry) { return !state.volumes.contains(entry.first); });
   // Undoing a revocation does not restore the configuration: it has a later audit entry,
-  // reservation generation or reset_count.
+  // reservation generation or reset_count, or the system volume has a later epoch.
   const bool has_new_config = state.config != config_;
   const bool has_skipped_configs = has_new_config && state.generation > generation_ + 1;
   const std::vector<HostChange> host_changes = list_host_changes(*state.config);

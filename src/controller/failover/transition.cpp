@@ -1,5 +1,6 @@
 #include "controller/failover/transition.h"
 
+#include "common/config/record_fields.h"
 #include "common/config/secret_sealer.h"
 #include "common/config/volume_edits.h"
 #include "controller/failover/format_plan.h"
@@ -23,6 +24,18 @@ Holder choose_volume_holder(const ArrayState& state, const Observations& self,
   return {.slot = partition.holder_slot, .boot_id = partition.holder_boot_id};
 }
 
+void count_takeover(const ArrayState& state, Transition& transition) {
+  if (has_feature(state.config->format_level(), Feature::store)) {
+    RecordEditor records(*state.records);
+    increment_takeover_count(records);
+    add_record_changes(transition, records);
+    return;
+  }
+  wire::ArrayConfig config = *state.config;
+  config.set_takeover_count(config.takeover_count() + 1);
+  add_config(transition, state, std::move(config));
+}
+
 }  // namespace
 
 void change_holder(Reservation& reservation, Holder holder) {
@@ -31,9 +44,25 @@ void change_holder(Reservation& reservation, Holder holder) {
   reservation.holder_boot_id = holder.boot_id;
 }
 
-void add_config(Transition& transition, const ArrayState& state, const wire::ArrayConfig& config) {
-  Reservation& reservation = transition.transaction.updates[system_volume_id] = state.system_volume;
-  reservation.value = serialize_stored_config(config);
+void add_config(Transition& transition, const ArrayState& state, wire::ArrayConfig config) {
+  RecordEditor records(*state.records);
+  place_record_fields(config, records);
+  add_record_changes(transition, records);
+  const bool has_records = has_feature(config.format_level(), Feature::store);
+  std::string value = serialize_stored_config(std::move(config));
+  transition.transaction.updates.erase(system_volume_id);
+  if (!has_records || value != state.system_volume->value) {
+    Reservation& reservation = transition.transaction.updates[system_volume_id] =
+        *state.system_volume;
+    reservation.value = std::move(value);
+    reservation.epoch += has_records ? 1 : 0;
+  }
+}
+
+void add_record_changes(Transition& transition, const RecordEditor& records) {
+  for (const auto& [key, value] : records.get_changes()) {
+    transition.transaction.record_changes[key] = value;
+  }
 }
 
 std::string describe_transition(const Transition& transition) {
@@ -78,9 +107,7 @@ Transition plan_failover(const ArrayState& state, const Observations& observatio
   }
   add_partition_steps(state, observations, planner, transition);
   if (transition.volume_counts[Transition::fenced] > 0) {
-    wire::ArrayConfig config = *state.config;
-    config.set_takeover_count(config.takeover_count() + 1);
-    add_config(transition, state, config);
+    count_takeover(state, transition);
   }
   return transition;
 }

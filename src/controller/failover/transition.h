@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 
+#include "common/config/record_tables.h"
 #include "controller/datapath/assignment/assignment.h"
 #include "controller/datapath/mirror/session_connector.h"
 #include "controller/failover/array_state.h"
@@ -94,8 +95,11 @@ struct Transition {
 // Also raises the epoch.
 void change_holder(Reservation& reservation, Holder holder);
 
-// Makes `transition` store `config`.
-void add_config(Transition& transition, const ArrayState& state, const wire::ArrayConfig& config);
+// Makes `transition` store `config`. At format level 4, the transaction omits
+// the system volume if only keyed records change.
+void add_config(Transition& transition, const ArrayState& state, wire::ArrayConfig config);
+
+void add_record_changes(Transition& transition, const RecordEditor& records);
 
 // Returns null unless `boot_id` holds the partition in the epoch of `progress`.
 const PartitionState* find_reporting_partition(const ArrayState& state, BootId boot_id,

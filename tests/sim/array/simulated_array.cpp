@@ -3,6 +3,7 @@
 #include "common/base/check.h"
 #include "common/base/timeouts.h"
 #include "common/config/host_edits.h"
+#include "common/config/record_fields.h"
 #include "common/config/stored_config.h"
 #include "common/config/volume_edits.h"
 #include "common/format/recovery_record.h"
@@ -245,7 +246,11 @@ Status SimulatedArray::check_history() {
 }
 
 wire::ArrayConfig SimulatedArray::get_stored_config() const {
-  return decode_stored_config(get_reservation(system_volume_id).value).value();
+  const RecordSet& records = enclosure_.get_stored_state().table.records;
+  wire::ArrayConfig config = decode_stored_config(get_reservation(system_volume_id).value).value();
+  config.set_takeover_count(get_takeover_count(config, records));
+  CHECK(load_host_reservations({}, records, config).ok());
+  return config;
 }
 
 const Reservation& SimulatedArray::get_reservation(VolumeId volume_id) const {

@@ -24,7 +24,10 @@ class SwappedMedia : public testing::TestWithParam<uint16_t> {
     EXPECT_OK(scenario_.verify_and_heal());
   }
 
-  Scenario scenario_{{.enclosure = {.max_protocol_version = GetParam()}}};
+  // Format level 4 needs protocol 3.
+  Scenario scenario_{
+      {.enclosure = {.max_protocol_version =
+                         is_store_forced() ? enclosure_protocol_versions.max : GetParam()}}};
   EnclosureNode& enclosure_ = scenario_.array.get_enclosure();
 };
 

@@ -7,6 +7,7 @@
 #include "common/config/host_edits.h"
 #include "common/config/luns.h"
 #include "common/config/port_edits.h"
+#include "common/config/record_fields.h"
 #include "common/config/snapshot_rules.h"
 #include "common/config/volume_edits.h"
 #include "controller/control_plane/drive_health.h"
@@ -135,7 +136,7 @@ Json describe_array(const ArrayView& view) {
           {"format_level", config.format_level()},
           {"power_loss_protection", get_power_loss_protection(view)},
           {"resync_priority", get_resync_priority_name(config)},
-          {"takeover_count", config.takeover_count()},
+          {"takeover_count", get_takeover_count(config, *view.records)},
           {"cache_bytes", config.cache_bytes()},
           {"dirty_bytes", describe_total(report_a.dirty_bytes() + report_b.dirty_bytes())},
           {"single_copy_bytes",

@@ -141,7 +141,7 @@ void add_array_metrics(MetricWriter& writer, const ArrayView& view) {
   }
   writer.add_metric("array_balanced", "1 if each volume is on its intended owner.", view.balanced);
   writer.add_metric("array_takeovers_total", "Takeovers since the array was initialized.",
-                    config.takeover_count());
+                    get_takeover_count(config, *view.records));
   writer.add_metric("array_cache_bytes", "Dirty data that the array can hold.",
                     config.cache_bytes());
   writer.add_metric("array_capacity_bytes", "Size of all drives.", view.drive_bytes * drive_count);

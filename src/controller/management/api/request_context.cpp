@@ -9,6 +9,7 @@
 #include "common/config/credentials.h"
 #include "common/config/host_group_edits.h"
 #include "common/config/luns.h"
+#include "common/config/record_fields.h"
 #include "controller/management/api/access_control.h"
 #include "controller/management/api/health.h"
 #include "controller/management/api/host_guard.h"
@@ -29,7 +30,7 @@ ArrayMutation guard_mutation(ArrayMutation mutation, std::optional<uint64_t> req
   return [mutation = std::move(mutation), request_id, deadline, token_hash = std::move(token_hash),
           audit_entry = std::move(audit_entry)](const ArrayView& view, wire::ArrayConfig& config,
                                                 RecordEditor& records) mutable -> Status {
-    if (request_id && is_request_applied(config, *request_id)) {
+    if (request_id && is_request_applied(config, *view.records, *request_id)) {
       return {};
     }
     // The client may have completed this change on the partner, and made later ones.

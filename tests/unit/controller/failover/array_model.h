@@ -166,6 +166,7 @@ class ArrayModel {
   void commit_transaction(const ReservationTransaction& transaction) {
     EXPECT_OK(enclosure::plan_transaction(table_, transaction).status());
     ++table_.generation;
+    table_.records.apply_changes(transaction.record_changes);
     for (const auto& [id, reservation] : transaction.updates) {
       table_.reservations[id] = reservation;
     }
