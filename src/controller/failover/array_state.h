@@ -42,7 +42,7 @@ struct ArrayState {
   uint64_t drive_bytes = 0;
   // At format level 4, its epoch counts the changes of its value. So a controller notices a change
   // that a later one has undone. The pointer changes only with the reservation.
-  std::shared_ptr<const Reservation> system_volume;
+  std::shared_ptr<const Reservation> system_volume = std::make_shared<Reservation>();
   std::shared_ptr<const wire::ArrayConfig> config;
   // The mirrored tables.
   std::shared_ptr<const RecordSet> records = std::make_shared<RecordSet>();

@@ -77,8 +77,9 @@ TEST_P(SwappedMedia, ACopyFromBeforeACheckpointIsRefusedAlsoByThePartner) {
   ASSERT_OK(array.write_block({.volume_id = 1}));
   ASSERT_OK(array.wait_until([&] { return array.get_reservation(1).marker > checkpoint_lsn; }));
   ASSERT_OK(array.run_for(50ms));
-  expect_refusal(
-      copy, GetParam() == 1 ? "old copy: volume 1 has checkpoint_lsn=" : "old copy: commit_count=");
+  expect_refusal(copy, array.get_options().enclosure.max_protocol_version == 1
+                           ? "old copy: volume 1 has checkpoint_lsn="
+                           : "old copy: commit_count=");
 }
 
 }  // namespace
