@@ -1003,10 +1003,14 @@ paths:
       responses: *certificate_responses
   /v1/audit:
     get:
-      summary: Get the audit log
+      summary: Get a page of the audit log
+      parameters:
+        - {name: after, in: query, schema: {type: integer}, description: "Only higher sequences. The page is the oldest of them, and else the newest."}
+        - {name: before, in: query, schema: {type: integer}, description: Only lower sequences.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 256}, example: 100}
       responses:
         "200":
-          description: The latest changes, oldest first.
+          description: The entries, oldest first.
           content:
             application/json:
               schema:
@@ -1022,7 +1026,43 @@ paths:
                         token: {type: string}
                         client_address: {type: string}
                         request: {type: string}
+                        critical: {type: boolean, description: No routine change evicts it.}
+                  has_more: {type: boolean}
         default: *error
+  /v1/audit/forwarding:
+    get:
+      summary: Get the syslog server, and how much of the audit log it has
+      responses: &forwarding_responses
+        "200":
+          description: "`error` is that of the answering controller's latest attempt."
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  syslog: {type: [string, "null"]}
+                  forwarded_sequence: {type: integer}
+                  last_sequence: {type: integer}
+                  error: {type: [string, "null"]}
+        default: *error
+    post:
+      summary: Forward the audit log to `syslog`, which is tls://HOST:PORT. Format level 4
+      parameters: [*key]
+      x-example-status: 400
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [syslog]
+              properties:
+                syslog: {type: string}
+                ca: {type: string, description: The trust anchors in PEM. The default is the controllers' system trust store.}
+      responses: *forwarding_responses
+    delete:
+      summary: Stop forwarding the audit log
+      parameters: [*key]
+      responses: *forwarding_responses
 
   /v1/shutdown:
     get:

@@ -1,11 +1,40 @@
+#include <absl/strings/ascii.h>
+
 #include "common/base/check.h"
 #include "common/config/certificates.h"
 #include "common/config/credentials.h"
+#include "controller/management/api/syslog_format.h"
 #include "fuzz/targets.h"
+#include "support/audit_table.h"
 #include "support/host_group_edits.h"
 #include "support/saved_cache.h"
 
 namespace dyad::fuzz {
+
+// Any stored entry gives exactly one syslog frame, of printable ASCII. A URL survives formatting.
+bool fuzz_audit_entry(Input& input) {
+  AuditTable table;
+  wire::AuditEntry original;
+  original.set_token_name("alice");
+  original.set_request("DELETE /v1/volumes/ledger");
+  append_audit_entry(table.config, original);
+  table.commit_entries();
+  RecordPage page = table.read_page();
+  auto& [key, value] = page.records.front();
+  key = input.mutate_message(key);
+  value = input.mutate_message(value);
+  const wire::AuditEntry entry = decode_audit_records(page).front();
+  const std::string frame = api::format_syslog_frame(table.config, entry);
+  CHECK(std::ranges::all_of(frame, absl::ascii_isprint));
+  CHECK_EQ(std::stoul(frame), frame.size() - frame.find(' ') - 1);
+
+  const auto server = api::parse_syslog_url(input.mutate_message(
+      input.choose_value({"tls://logs.example.com", "tls://[::1]:6514", "tls://127.0.0.1:1"})));
+  CHECK(server.ok() || input.get_mutation_count() > 0);
+  CHECK(!server.ok() || api::parse_syslog_url(api::format_syslog_url(*server))->SerializeAsString() ==
+                            server->SerializeAsString());
+  return server.ok() && entry.request() == original.request();
+}
 
 // Whatever is accepted survives the conversion to PEM, and intact files are accepted.
 bool fuzz_certificate(Input& input) {

@@ -10,6 +10,7 @@ namespace dyad::fuzz {
 // Each returns whether the code under test accepted the input.
 bool fuzz_applied_volumes(Input& input);
 bool fuzz_maintenance_section(Input& input);
+bool fuzz_audit_entry(Input& input);
 bool fuzz_block_map(Input& input);
 bool fuzz_cache_file(Input& input);
 bool fuzz_certificate(Input& input);
@@ -42,7 +43,8 @@ struct Target {
 
 constexpr std::array all_targets{Target{"applied_volumes", fuzz_applied_volumes},
                                  Target{"maintenance_section", fuzz_maintenance_section},
-                                 Target{"block_map", fuzz_block_map},
+                                 Target{"audit_entry", fuzz_audit_entry},
+Target{"block_map", fuzz_block_map},
                                  Target{"cache_file", fuzz_cache_file},
                                  Target{"certificate", fuzz_certificate},
                                  Target{"saved_cache", fuzz_saved_cache},

@@ -68,6 +68,9 @@ def test_provisioner_provisions_but_neither_destroys_nor_gains_rights(lab):
     client.run_command("host", "add", "db1", "--nqn", HOST_NQN)
     client.run_command("host", "map", "db1", "ledger")
     client.expect_failure("--force needs the role admin", "host", "map", "db1", "ledger", "--force")
+    client.run_command("volume", "clone", "ledger", "copy")
+    locked_flags = ("--retain", "1h", "--locked")
+    client.expect_failure("--locked needs", "snapshot", "create", "s", "ledger", *locked_flags)
 
     for route in send_request(client, "b", "GET", "/v1/routes")[1]["routes"]:
         method, path = route["method"], route["path"]

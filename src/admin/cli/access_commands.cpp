@@ -209,24 +209,12 @@ void add_certificate_commands(const Command& program) {
                    commit_certificate);
 }
 
-std::string format_audit_log(const Json& log) {
-  return format_member_table(log.at("entries"), {{"SEQUENCE", "sequence"},
-                                                 {"TIME", "time"},
-                                                 {"TOKEN", "token"},
-                                                 {"CLIENT", "client_address"},
-                                                 {"REQUEST", "request"}});
-}
-
 }  // namespace
 
 void add_access_commands(const Command& program) {
   add_token_commands(program);
   add_certificate_commands(program);
-  const Command audit =
-      program.add_subcommand("audit", "List the latest changes and who made them");
-  set_array_action(audit, [](ArraySession& session) {
-    return session.print_result(session.client.get_document("/v1/audit"), format_audit_log);
-  });
+  add_audit_command(program);
 }
 
 }  // namespace dyad::cli

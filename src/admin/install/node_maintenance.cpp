@@ -8,7 +8,9 @@
 #include "admin/provision/secret_files.h"
 #include "common/base/file.h"
 #include "common/base/polling.h"
+#include "common/base/units.h"
 #include "common/config/access_edits.h"
+#include "common/config/audit_log.h"
 #include "common/config/credentials.h"
 #include "common/config/node_config.h"
 #include "common/config/secret_sealer.h"
@@ -87,7 +89,7 @@ Status edit_stored_config(const LocalNode& node, const std::string& secret,
   ASSIGN_OR_RETURN(EnclosureSession enclosure,
                    EnclosureSession::open(node.enclosure_address, secret));
   wire::AuditEntry entry;
-  entry.set_unix_time_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  entry.set_unix_time_ms(get_unix_time_ms());
   entry.set_request("dyad node " + command_name);
   Status status;
   do {

@@ -112,14 +112,4 @@ void remove_imported_certificate(wire::AccessConfig& access) {
   access.clear_imported_expiry_unix_time_ms();
 }
 
-void append_audit_entry(wire::ArrayConfig& config, wire::AuditEntry entry) {
-  auto& entries = *config.mutable_audit_entries();
-  entry.set_sequence(entries.empty() ? 1 : entries.rbegin()->sequence() + 1);
-  if (entry.request().size() > max_audit_request_length) {
-    entry.set_request(entry.request().substr(0, max_audit_request_length - 3) + "...");
-  }
-  entries.Add(std::move(entry));
-  entries.DeleteSubrange(0, std::max(entries.size() - max_audit_entry_count, 0));
-}
-
 }  // namespace dyad

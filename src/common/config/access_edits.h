@@ -1,4 +1,4 @@
-// Pure functions on the configuration's tokens and audit log. An edit that fails changes nothing.
+// Pure functions on the configuration's tokens and certificates. An edit that fails changes nothing.
 #pragma once
 
 #include "common/config/array_config.h"
@@ -8,9 +8,6 @@ namespace dyad {
 // This token always exists, so that no edit can lock the administrator out.
 constexpr std::string_view admin_token_name = "admin";
 constexpr size_t max_token_count = 64;
-// The audit log is part of every takeover's transaction, so it is kept small.
-constexpr int max_audit_entry_count = 256;
-constexpr size_t max_audit_request_length = 256;
 
 // Each role includes the rights of the earlier ones.
 enum class Role : uint8_t { read_only, provisioner, admin };
@@ -39,8 +36,5 @@ Status rotate_token(wire::AccessConfig& access, std::string_view name, const std
 Status revoke_token(wire::AccessConfig& access, std::string_view name);
 
 void remove_imported_certificate(wire::AccessConfig& access);
-
-// Assigns the entry's sequence, shortens its request, and drops the oldest entry if necessary.
-void append_audit_entry(wire::ArrayConfig& config, wire::AuditEntry entry);
 
 }  // namespace dyad

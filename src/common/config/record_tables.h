@@ -17,6 +17,7 @@ enum class RecordTable : uint8_t {
   snapshot_names = 17,
   snapshot_versions = 18,
   snapshot_expiries = 19,
+  critical_audit_sequences = 32,  // With audit_log: see common/config/audit_log.h.
 
   // These are read on demand.
   audit_log = 128,

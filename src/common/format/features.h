@@ -72,11 +72,11 @@ constexpr auto feature_definitions = std::to_array<FeatureDefinition>({
      "run 'dyad volume delete --now' or 'dyad volume undelete'"},
     {Feature::read_only_clones, 4, "read-only clones", "run 'dyad volume delete --now'"},
     {Feature::encrypted_cache, 4, "the encrypted saved cache"},
-    {Feature::limited_tokens, 4, "provisioners and tokens that expire"},
-    {Feature::imported_certificate, 4, "an imported certificate"},
-    {Feature::host_groups, 4, "host groups"},
+    {Feature::limited_tokens, 4, "provisioners and tokens that expire", "run 'dyad token revoke'"},
+    {Feature::imported_certificate, 4, "an imported certificate", "run 'dyad certificate remove'"},
+    {Feature::host_groups, 4, "host groups", "run 'dyad host-group delete'"},
     {Feature::audit_records, 4, "the long audit log"},
-    {Feature::audit_forwarding, 4, "forwarding of the audit log"},
+    {Feature::audit_forwarding, 4, "forwarding of the audit log", "run 'dyad audit forward --off'"},
 });
 
 constexpr uint32_t get_feature_level(Feature feature) {

@@ -4,6 +4,7 @@
 #include "common/base/log.h"
 #include "common/config/feature_use.h"
 #include "common/config/volume_edits.h"
+#include "controller/failover/audit_transfer.h"
 #include "controller/failover/drive_transition.h"
 #include "controller/failover/partition_planner.h"
 #include "controller/failover/pool_transition.h"
@@ -331,8 +332,10 @@ Task<Status> Coordinator::commit_transition(const Transition& transition) {
 }
 
 Task<> Coordinator::apply_config_update(ConfigUpdates::Update update) {
+  auto* array_mutation = std::get_if<ArrayMutation>(&update.mutation);
   const StatusOr<Transition> transition =
-      std::visit([this](auto& mutation) { return plan_update(mutation); }, update.mutation);
+      array_mutation != nullptr ? co_await plan_update(*array_mutation)
+                                : plan_update(std::get<RecordMutation>(update.mutation));
   if (!transition.ok()) {
     update.on_done(transition.status());
     co_return;
@@ -341,19 +344,25 @@ Task<> Coordinator::apply_config_update(ConfigUpdates::Update update) {
   config_updates_.record_outcome(std::move(update), status, store_.get_state().generation);
 }
 
-StatusOr<Transition> Coordinator::plan_update(ArrayMutation& mutation) {
+Task<StatusOr<Transition>> Coordinator::plan_update(ArrayMutation& mutation) {
   const ArrayState& state = store_.get_state();
   wire::ArrayConfig config = *state.config;
   retention_clock_.stamp_config(config, reactor_.get_time());
   RecordEditor records(*state.records);
-  RETURN_IF_ERROR(mutation(get_view(), config, records));
-  remove_erased_members(*state.config, config, records);
-  RETURN_IF_ERROR(validate_array_config(config, state.drive_bytes));
-  RETURN_IF_ERROR(check_new_feature_use(*state.config, config));
-  RETURN_IF_ERROR(store_.seal_secrets(config));
+  Status status = mutation(get_view(), config, records);
+  if (status.ok()) {
+    remove_erased_members(*state.config, config, records);
+    status = co_await transfer_audit_entries(store_, config, records);
+  }
+  status = status.ok() ? validate_array_config(config, state.drive_bytes) : status;
+  status = status.ok() ? check_new_feature_use(*state.config, config) : status;
+  status = status.ok() ? store_.seal_secrets(config) : status;
+  if (!status.ok()) {
+    co_return status;
+  }
   Transition transition = plan_config_change(state, observe(), config, options_.initial_lsn);
   add_record_changes(transition, records);
-  return transition;
+  co_return transition;
 }
 
 StatusOr<Transition> Coordinator::plan_update(RecordMutation& mutation) const {

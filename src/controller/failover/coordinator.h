@@ -94,7 +94,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   Task<bool> commit_store_change();
   Task<Status> commit_transition(const Transition& transition);
   Task<> apply_config_update(ConfigUpdates::Update update);
-  StatusOr<Transition> plan_update(ArrayMutation& mutation);
+  Task<StatusOr<Transition>> plan_update(ArrayMutation& mutation);
   StatusOr<Transition> plan_update(RecordMutation& mutation) const;
   void adopt_new_state();
   bool assign_volumes();

@@ -2,7 +2,7 @@
 // access, and changes of the configuration while a controller is cut off or paused.
 #include <gtest/gtest.h>
 
-#include "common/config/access_edits.h"
+#include "common/config/audit_log.h"
 #include "common/config/host_edits.h"
 #include "common/config/port_edits.h"
 #include "common/config/volume_edits.h"

@@ -87,25 +87,11 @@ StatusOr<Json> handle_revoke_token(RequestContext& context, const std::string& n
   return Json{{"name", name}, {"deleted", true}};
 }
 
-StatusOr<Json> handle_get_audit_log(RequestContext& context, const std::string&) {
-  ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
-  Json entries = Json::array();
-  for (const wire::AuditEntry& entry : view.config->audit_entries()) {
-    entries.push_back({{"sequence", entry.sequence()},
-                       {"time", format_unix_time(entry.unix_time_ms())},
-                       {"token", entry.token_name()},
-                       {"client_address", entry.client_address()},
-                       {"request", entry.request()}});
-  }
-  return Json{{"entries", std::move(entries)}};
-}
-
 constexpr auto access_routes = std::to_array<Route>({
     {"GET", "/v1/tokens", handle_list_tokens},
     {"POST", "/v1/tokens", handle_create_token},
     {"POST", "/v1/tokens/*/rotate", handle_rotate_token},
     {"DELETE", "/v1/tokens/*", handle_revoke_token},
-    {"GET", "/v1/audit", handle_get_audit_log},
 });
 
 }  // namespace

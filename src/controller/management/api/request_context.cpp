@@ -6,6 +6,7 @@
 
 #include "common/config/access_edits.h"
 #include "common/config/array_config.h"
+#include "common/config/audit_log.h"
 #include "common/config/credentials.h"
 #include "common/config/host_group_edits.h"
 #include "common/config/luns.h"
@@ -41,12 +42,7 @@ ArrayMutation guard_mutation(ArrayMutation mutation, std::optional<uint64_t> req
     ASSIGN_OR_RETURN(const wire::TokenConfig token, find_token(config.access(), token_hash));
     RETURN_IF_ERROR(mutation(view, config, records));
     RETURN_IF_ERROR(reconcile_host_groups(config));
-    RETURN_IF_ERROR(check_mapping_changes(token, *view.config, config));
-    // A new volume takes the NSID of a deleted one if no other is free.
-    RETURN_IF_ERROR(config.store().deleted_volumes_size() <
-                            view.config->store().deleted_volumes_size()
-                        ? check_role(token, Role::admin, "erasing a deleted volume for its NSID")
-                        : Status());
+    RETURN_IF_ERROR(check_side_effects(token, *view.config, config));
     append_audit_entry(config, audit_entry);
     if (request_id) {
       record_request(config, *request_id);
@@ -70,9 +66,13 @@ StatusOr<RequestFields> RequestContext::read_fields(FieldNames known_names) {
   ASSIGN_OR_RETURN(RequestFields fields,
                    RequestFields::parse(request_.parameters, body_, known_names));
   field_text_ = fields.format_public_fields();
-  // It overrides the checks that keep a change from harming data or hosts.
-  if (fields.get_value<bool>("force", false).value_or(false)) {
-    RETURN_IF_ERROR(check_role(token_, Role::admin, "--force"));
+  // One overrides the checks that protect data and hosts, and not even an administrator can undo
+  // the other.
+  for (const std::string name : {"force", "locked"}) {
+    if (fields.get_value<bool>(name, false).value_or(false)) {
+      RETURN_IF_ERROR(check_role(token_, Role::admin, "--" + name));
+      is_routine_ = false;
+    }
   }
   return fields;
 }
@@ -145,6 +145,7 @@ Status RequestContext::update_versions(VersionUpdate update) {
   audit_entry.set_token_name(token_.name());
   audit_entry.set_client_address(request_.peer.host);
   audit_entry.set_request(describe_request());
+  audit_entry.set_is_routine(is_routine_);
   const TimePoint deadline = request_.get_deadline();
   update.mutation = guard_mutation(std::move(update.mutation), compute_request_id(), deadline,
                                    token_.sha256(), std::move(audit_entry));

@@ -16,12 +16,15 @@ class Agent;
 
 namespace dyad::api {
 
+class AuditForwarder;
+
 // What all requests share.
 struct Services {
   ControlBridge bridge;
   ControlPlane* control_plane = nullptr;
   upgrade::Agent* upgrade_agent = nullptr;
   telemetry::Monitor* monitor = nullptr;
+  const AuditForwarder* audit_forwarder = nullptr;
   std::mutex upload_mutex;  // Limits the memory of uploads to one image.
 };
 
@@ -37,6 +40,9 @@ class RequestContext {
   std::string describe_request() const;
 
   const Request& get_request() const { return request_; }
+  Services& get_services() const { return services_; }
+  // Marks the audit entry as routine, unless the request has the field "force" or "locked".
+  void set_routine(bool is_routine) { is_routine_ = is_routine; }
   StatusOr<RequestFields> read_fields(FieldNames known_names);
   // Replaces the fields in describe_request.
   void set_audit_fields(std::string text) { field_text_ = std::move(text); }
@@ -111,6 +117,7 @@ class RequestContext {
   std::string body_;
   std::string field_text_;
   std::optional<uint64_t> current_generation_;
+  bool is_routine_ = false;
   bool is_change_applied_ = false;
 };
 

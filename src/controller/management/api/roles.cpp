@@ -13,6 +13,7 @@ struct RoleRule {
 
 // A read-only route changes nothing, and returns neither a secret nor a volume's data. A
 // provisioner's route deletes and overwrites nothing, ends no access, and changes no credential.
+// Every listed change is routine, so the routes of admin that are not routine are absent.
 constexpr auto role_rules = std::to_array<RoleRule>({
     {"GET", "/metrics", Role::read_only},
     {"GET", "/v1/audit", Role::read_only},
@@ -56,7 +57,19 @@ constexpr auto role_rules = std::to_array<RoleRule>({
     {"POST", "/v1/volumes/*/clone", Role::provisioner},
     {"POST", "/v1/volumes/*/limits", Role::provisioner},
     {"POST", "/v1/volumes/*/resize", Role::provisioner},
+
+    {"POST", "/v1/pool/scrub", Role::admin},
+    {"POST", "/v1/resync-priority", Role::admin},
+    {"POST", "/v1/upgrade/note", Role::admin},
+    {"POST", "/v1/volumes/*/move", Role::admin},
 });
+
+const RoleRule* find_role_rule(std::string_view method, std::string_view path_pattern) {
+  const auto* rule = std::ranges::find_if(role_rules, [&](const RoleRule& candidate) {
+    return candidate.method == method && candidate.path_pattern == path_pattern;
+  });
+  return rule != role_rules.end() ? rule : nullptr;
+}
 
 bool has_changed_access(const wire::ArrayConfig& config, const wire::HostConfig& before,
                         const wire::HostConfig& after) {
@@ -73,12 +86,12 @@ bool has_changed_access(const wire::ArrayConfig& config, const wire::HostConfig&
 }  // namespace
 
 Role get_required_role(std::string_view method, std::string_view path_pattern) {
-  for (const RoleRule& rule : role_rules) {
-    if (rule.method == method && rule.path_pattern == path_pattern) {
-      return rule.role;
-    }
-  }
-  return Role::admin;
+  const RoleRule* rule = find_role_rule(method, path_pattern);
+  return rule != nullptr ? rule->role : Role::admin;
+}
+
+bool is_routine_route(std::string_view method, std::string_view path_pattern) {
+  return find_role_rule(method, path_pattern) != nullptr;
 }
 
 Status check_role(const wire::TokenConfig& token, Role required_role, std::string_view action) {
@@ -90,16 +103,19 @@ Status check_role(const wire::TokenConfig& token, Role required_role, std::strin
   return {};
 }
 
-Status check_mapping_changes(const wire::TokenConfig& token, const wire::ArrayConfig& before,
-                             const wire::ArrayConfig& after) {
-  const Status permission = check_role(token, Role::admin, "changing a mapping's access");
-  for (int index = 0; !permission.ok() && index < before.hosts_size(); ++index) {
-    const wire::HostConfig& host = before.hosts(index);
+Status check_side_effects(const wire::TokenConfig& token, const wire::ArrayConfig& before,
+                          const wire::ArrayConfig& after) {
+  if (get_role(token) == Role::admin) {
+    return {};
+  }
+  for (const wire::HostConfig& host : before.hosts()) {
     if (has_changed_access(before, host, *find_host(after, host.name()).value_or(&host))) {
-      return permission;
+      return check_role(token, Role::admin, "changing a mapping's access");
     }
   }
-  return {};
+  return after.store().deleted_volumes_size() < before.store().deleted_volumes_size()
+             ? check_role(token, Role::admin, "erasing a deleted volume to make room")
+             : Status();
 }
 
 }  // namespace dyad::api

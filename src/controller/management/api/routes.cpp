@@ -24,6 +24,7 @@ std::vector<std::span<const Route>> list_route_tables() {
       get_deletion_routes(),
       get_host_group_routes(),
       get_certificate_routes(),
+      get_audit_routes(),
       get_snapshot_routes(),
   };
 }

@@ -28,7 +28,8 @@ std::optional<RouteMatch> find_route(const Request& request);
 // The tables that find_route searches.
 std::span<const Route> get_array_routes();
 std::span<const Route> get_drive_routes();   // Status and controllers.
-std::span<const Route> get_access_routes();  // Tokens and the audit log.
+std::span<const Route> get_access_routes();  // Tokens.
+std::span<const Route> get_audit_routes();
 std::span<const Route> get_certificate_routes();
 std::span<const Route> get_maintenance_routes();  // Shutdown and volume recovery.
 std::span<const Route> get_volume_routes();

@@ -7,6 +7,7 @@
 #include "common/base/log.h"
 #include "common/config/array_config.h"
 #include "controller/management/api/access_control.h"
+#include "controller/management/api/audit_forwarder.h"
 #include "controller/management/api/console_routes.h"
 #include "controller/management/api/roles.h"
 #include "controller/management/api/routes.h"
@@ -42,6 +43,7 @@ StatusOr<Response> dispatch_request(RequestContext& context,
   if (const Route& route = *match->route; !route.is_public) {
     RETURN_IF_ERROR(check_role(
         context.get_token(), get_required_role(route.method, route.path_pattern), "this request"));
+    context.set_routine(is_routine_route(route.method, route.path_pattern));
   }
   if (match->route->handle_raw != nullptr) {
     return match->route->handle_raw(context, match->name);
@@ -63,7 +65,8 @@ class RunningServer final : public Server {
       : services_{.bridge = ControlBridge(reactor),
                   .control_plane = &control_plane,
                   .upgrade_agent = upgrade_agent,
-                  .monitor = monitor} {}
+                  .monitor = monitor,
+.audit_forwarder = &audit_forwarder_} {}
   ~RunningServer() override { services_.bridge.stop(); }
 
   Status start_listening(const ArrayView& view) {
@@ -146,6 +149,7 @@ class RunningServer final : public Server {
   std::atomic<int64_t> last_refusal_second_ = -1;
   Services services_;
   AccessControl access_control_;
+  AuditForwarder audit_forwarder_{services_};
   std::unique_ptr<HttpsServer> https_server_;  // Last, so that its threads end first.
 };
 

@@ -140,6 +140,17 @@ void check_clocks(const ArrayView& view, upgrade::Obstacles& warnings) {
   }
 }
 
+void check_audit_backlog(const wire::AuditForwarding& server, upgrade::Obstacles& warnings) {
+  constexpr Duration max_backlog_age = 1min;
+  const int64_t start_ms = server.backlog_unix_time_ms();
+  if (start_ms != 0 && start_ms < get_unix_time_ms() - max_backlog_age / 1ms) {
+    warnings.push_back({"audit_not_forwarded",
+                        fmt::format("Audit entries have waited for the syslog server since {}.",
+                                    format_unix_time(start_ms)),
+                        "Run 'dyad audit forward' for the error, and check the server."});
+  }
+}
+
 void check_certificate_expiry(const wire::AccessConfig& access, upgrade::Obstacles& warnings) {
   constexpr Duration notice_period = 14 * 24h;
   const int64_t expiry_ms = access.imported_expiry_unix_time_ms();
@@ -190,6 +201,7 @@ upgrade::Obstacles find_warnings(const ArrayView& view) {
                           "Connect the paths that 'dyad host paths' shows as disconnected."});
     }
   }
+  check_audit_backlog(view.config->audit_forwarding(), warnings);
   check_certificate_expiry(view.config->access(), warnings);
   return warnings;
 }
