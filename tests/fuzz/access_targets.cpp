@@ -31,8 +31,9 @@ bool fuzz_audit_entry(Input& input) {
   const auto server = api::parse_syslog_url(input.mutate_message(
       input.choose_value({"tls://logs.example.com", "tls://[::1]:6514", "tls://127.0.0.1:1"})));
   CHECK(server.ok() || input.get_mutation_count() > 0);
-  CHECK(!server.ok() || api::parse_syslog_url(api::format_syslog_url(*server))->SerializeAsString() ==
-                            server->SerializeAsString());
+  CHECK(!server.ok() ||
+        api::parse_syslog_url(api::format_syslog_url(*server))->SerializeAsString() ==
+            server->SerializeAsString());
   return server.ok() && entry.request() == original.request();
 }
 

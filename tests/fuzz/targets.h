@@ -44,7 +44,7 @@ struct Target {
 constexpr std::array all_targets{Target{"applied_volumes", fuzz_applied_volumes},
                                  Target{"maintenance_section", fuzz_maintenance_section},
                                  Target{"audit_entry", fuzz_audit_entry},
-Target{"block_map", fuzz_block_map},
+                                 Target{"block_map", fuzz_block_map},
                                  Target{"cache_file", fuzz_cache_file},
                                  Target{"certificate", fuzz_certificate},
                                  Target{"saved_cache", fuzz_saved_cache},

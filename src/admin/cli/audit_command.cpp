@@ -56,11 +56,11 @@ std::string format_forwarding(const Json& forwarding) {
     return "The audit log is not forwarded.\n";
   }
   const std::string error = format_member(forwarding, "error");
-  return fmt::format("Forwarding to {}, which has the entries up to {} of {}.\n{}",
-                     format_member(forwarding, "syslog"),
-                     format_member(forwarding, "forwarded_sequence"),
-                     format_member(forwarding, "last_sequence"),
-                     error.empty() ? "" : "The latest attempt failed, and is retried: " + error + "\n");
+  return fmt::format(
+      "Forwarding to {}, which has the entries up to {} of {}.\n{}",
+      format_member(forwarding, "syslog"), format_member(forwarding, "forwarded_sequence"),
+      format_member(forwarding, "last_sequence"),
+      error.empty() ? "" : "The latest attempt failed, and is retried: " + error + "\n");
 }
 
 StatusOr<Json> start_forwarding(ArraySession& session, const std::string& url,
@@ -72,8 +72,9 @@ StatusOr<Json> start_forwarding(ArraySession& session, const std::string& url,
     RETURN_IF_ERROR(add_context(ca_path, anchors.status()));
     const std::string pem = format_pem(*anchors);
     if (pem.size() > max_chain_pem_bytes) {
-      return make_input_error("{} has over {} bytes of certificates: give only the server's authority",
-                              ca_path, max_chain_pem_bytes);
+      return make_input_error(
+          "{} has over {} bytes of certificates: give only the server's authority", ca_path,
+          max_chain_pem_bytes);
     }
     body["ca"] = pem;
   }
@@ -107,10 +108,10 @@ void add_audit_command(const Command& program) {
   const Command command = program.add_subcommand("audit", "List the changes and who made them");
   constexpr auto parse_sequence = parse_integer<uint64_t, 0, UINT64_MAX>;
   OptionSet<AuditOptions> options(command);
-  options.add_option("--after", "Only entries with a higher sequence", &AuditOptions::after_sequence,
-                     parse_sequence);
-  options.add_option("--before", "Only entries with a lower sequence", &AuditOptions::before_sequence,
-                     parse_sequence);
+  options.add_option("--after", "Only entries with a higher sequence",
+                     &AuditOptions::after_sequence, parse_sequence);
+  options.add_option("--before", "Only entries with a lower sequence",
+                     &AuditOptions::before_sequence, parse_sequence);
   options.add_option("--limit", "Only this many: the newest or, with --after, the oldest",
                      &AuditOptions::max_count, parse_count<UINT32_MAX>);
   set_array_action(command, [options](ArraySession& session) -> Status {

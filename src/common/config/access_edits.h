@@ -1,4 +1,5 @@
-// Pure functions on the configuration's tokens and certificates. An edit that fails changes nothing.
+// Pure functions on the configuration's tokens and certificates. An edit that fails changes
+// nothing.
 #pragma once
 
 #include "common/config/array_config.h"

@@ -15,7 +15,8 @@ Task<Status> transfer_audit_entries(StateStore& store, wire::ArrayConfig& config
   // If the page is newer than the state, the transaction fails and the change is repeated.
   const auto page = co_await await_callback<StatusOr<RecordPage>>([&](auto on_reply) {
     store.read_records(RecordTable::audit_log,
-                       {.max_count = max_config_audit_entry_count, .is_descending = true}, on_reply);
+                       {.max_count = max_config_audit_entry_count, .is_descending = true},
+                       on_reply);
   });
   if (!page.ok()) {
     co_return make_error(StatusCode::kUnavailable, "cannot read the audit log: {}",

@@ -18,7 +18,8 @@ StatusOr<AuditPage> read_audit_page(Services& services, const ArrayView& view,
           control_plane->read_records(RecordTable::audit_log, range, std::move(on_done));
         });
     if (!records.ok()) {
-      return make_error(StatusCode::kUnavailable, "cannot read the audit log from the enclosure: {}",
+      return make_error(StatusCode::kUnavailable,
+                        "cannot read the audit log from the enclosure: {}",
                         get_message(records.status()));
     }
     page = {.entries = decode_audit_records(*records), .has_more = records->has_more};
@@ -32,7 +33,8 @@ StatusOr<AuditPage> read_audit_page(Services& services, const ArrayView& view,
     }
   }
   if (const auto excess_count = std::ssize(page.entries) - query.max_count; excess_count > 0) {
-    const auto first = query.prefers_newest ? page.entries.begin() : page.entries.end() - excess_count;
+    const auto first =
+        query.prefers_newest ? page.entries.begin() : page.entries.end() - excess_count;
     page.entries.erase(first, first + excess_count);
     page.has_more = true;
   }

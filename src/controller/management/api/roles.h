@@ -15,9 +15,9 @@ bool is_routine_route(std::string_view method, std::string_view path_pattern);
 // subject of the message.
 Status check_role(const wire::TokenConfig& token, Role required_role, std::string_view action);
 
-// A provisioner's routes can also change the access of an existing mapping, or erase a deleted volume
-// to make room for a new one. Both need Role::admin.
+// A provisioner's routes can also change the access of an existing mapping, or erase a deleted
+// volume to make room for a new one. Both need Role::admin.
 Status check_side_effects(const wire::TokenConfig& token, const wire::ArrayConfig& before,
-                             const wire::ArrayConfig& after);
+                          const wire::ArrayConfig& after);
 
 }  // namespace dyad::api

@@ -66,7 +66,7 @@ class RunningServer final : public Server {
                   .control_plane = &control_plane,
                   .upgrade_agent = upgrade_agent,
                   .monitor = monitor,
-.audit_forwarder = &audit_forwarder_} {}
+                  .audit_forwarder = &audit_forwarder_} {}
   ~RunningServer() override { services_.bridge.stop(); }
 
   Status start_listening(const ArrayView& view) {

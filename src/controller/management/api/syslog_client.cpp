@@ -57,22 +57,25 @@ StatusOr<TlsContext> create_client_context(const wire::AuditForwarding& server,
     return make_error(StatusCode::kInternal, "cannot set up TLS: {}", take_tls_error());
   }
   X509_STORE* store = SSL_CTX_get_cert_store(context.get());
-  for (const Certificate& anchor : parse_certificates(server.ca_pem()).value_or(CertificateChain())) {
+  for (const Certificate& anchor :
+       parse_certificates(server.ca_pem()).value_or(CertificateChain())) {
     X509_STORE_add_cert(store, anchor.get());
   }
   X509_STORE_set_flags(store, X509_V_FLAG_PARTIAL_CHAIN);
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_options(context.get(), SSL_OP_IGNORE_UNEXPECTED_EOF);
-  RETURN_IF_ERROR(access.imported_chain_pem().empty()
-                      ? use_certificate(*context, access.certificate_pem(), access.private_key_pem())
-                      : use_certificate(*context, access.imported_chain_pem(),
-                                        access.imported_private_key_pem()));
+  RETURN_IF_ERROR(
+      access.imported_chain_pem().empty()
+          ? use_certificate(*context, access.certificate_pem(), access.private_key_pem())
+          : use_certificate(*context, access.imported_chain_pem(),
+                            access.imported_private_key_pem()));
   return context;
 }
 
 bool expect_server_name(SSL& ssl, const std::string& host) {
   return X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(&ssl), host.c_str()) == 1 ||
-         (SSL_set1_host(&ssl, host.c_str()) == 1 && SSL_set_tlsext_host_name(&ssl, host.c_str()) == 1);
+         (SSL_set1_host(&ssl, host.c_str()) == 1 &&
+          SSL_set_tlsext_host_name(&ssl, host.c_str()) == 1);
 }
 
 int get_socket_error(const TcpSocket& socket) {

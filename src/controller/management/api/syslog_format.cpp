@@ -41,7 +41,8 @@ StatusOr<wire::AuditForwarding> parse_syslog_url(std::string_view url) {
   const std::string port = colon == std::string_view::npos ? fmt::format(":{}", default_syslog_port)
                                                            : std::string(authority.substr(colon));
   const bool has_name = is_dns_name(host);
-  const StatusOr<Endpoint> endpoint = parse_endpoint(std::string(has_name ? "0.0.0.0" : host) + port);
+  const StatusOr<Endpoint> endpoint =
+      parse_endpoint(std::string(has_name ? "0.0.0.0" : host) + port);
   if (!has_scheme || !endpoint.ok() || endpoint->port == 0) {
     return make_input_error("invalid syslog server '{}': expected tls://HOST:PORT", url);
   }

@@ -35,8 +35,9 @@ TEST(AuditLog, KeepsExactlyTheLatestEntriesAndTheLatestCriticalOnes) {
     }
     table.commit_entries(retention);
 
-    const auto latest = std::span(critical_sequences)
-                            .last(std::min(retention.critical_entry_count, critical_sequences.size()));
+    const auto latest =
+        std::span(critical_sequences)
+            .last(std::min(retention.critical_entry_count, critical_sequences.size()));
     std::set<uint64_t> expected(latest.begin(), latest.end());
     for (uint64_t age = 0; age < retention.entry_count; ++age) {
       expected.insert(last_sequence - age);
@@ -76,8 +77,9 @@ TEST(AuditLog, SequencesContinueThroughAnActivationAndARollback) {
   }
   EXPECT_EQ(table.read_page().records.size(), 556U);
   append_audit_entry(table.config, make_audit_entry(601, /*is_routine=*/false));
-  restore_audit_entries(table.config,
-                        decode_audit_records(table.read_page({.max_count = 256, .is_descending = true})));
+  restore_audit_entries(
+      table.config,
+      decode_audit_records(table.read_page({.max_count = 256, .is_descending = true})));
   ASSERT_EQ(table.config.audit_entries_size(), max_config_audit_entry_count);
   for (uint64_t sequence = 346; const wire::AuditEntry& entry : table.config.audit_entries()) {
     EXPECT_EQ(entry.request(), std::to_string(sequence));
