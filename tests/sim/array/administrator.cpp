@@ -160,15 +160,19 @@ CommandResult Administrator::submit_command(const std::string& description, Comm
     result->emplace(StatusCode::kUnavailable, "the controller is not running");
     return result;
   }
-  submitted_results_.push_back(result);
-  controller.get_process()->get_reactor(0).post(
-      [&simulation, &controller, description, result, command = std::move(command)]() mutable {
-        simulation.trace_event("command: {}", description);
-        command(controller, [&simulation, description, result](const Status& status) {
-          simulation.trace_event("result of '{}': {}", description, status.ToString());
-          *result = status;
-        });
-      });
+  // Only the controller holds this pointer, so it expires if that ends.
+  const CommandResult held_result(result.get(),
+                                  [result](const auto* /*value*/) mutable { result.reset(); });
+  submitted_results_.push_back(held_result);
+  controller.get_process()->get_reactor(0).post([&simulation, &controller, description,
+                                                 result = held_result,
+                                                 command = std::move(command)]() mutable {
+    simulation.trace_event("command: {}", description);
+    command(controller, [&simulation, description, result](const Status& status) {
+      simulation.trace_event("result of '{}': {}", description, status.ToString());
+      *result = status;
+    });
+  });
   return result;
 }
 

@@ -32,7 +32,8 @@ class Administrator {
                             Callback<void()> on_success = nullptr);
 
   // These are in administrator_snapshots.cpp. The workload follows none of them.
-  CommandResult create_snapshot(const SnapshotSpec& spec, const std::vector<VolumeId>& volume_ids);
+  CommandResult create_snapshot(const SnapshotSpec& spec, const std::vector<VolumeId>& volume_ids,
+                                Callback<void()> on_success = nullptr);
   CommandResult delete_snapshot(const std::string& name);
   // An empty `snapshot_name` clones the live volume. `on_success` gets the clone's ID.
   CommandResult clone_volume(VolumeId source_id, const std::string& snapshot_name,

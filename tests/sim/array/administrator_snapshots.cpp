@@ -16,9 +16,11 @@ std::vector<std::string> list_volume_names(const std::vector<VolumeId>& volume_i
 }  // namespace
 
 CommandResult Administrator::create_snapshot(const SnapshotSpec& spec,
-                                             const std::vector<VolumeId>& volume_ids) {
+                                             const std::vector<VolumeId>& volume_ids,
+                                             Callback<void()> on_success) {
   return submit_version_command("create snapshot " + spec.name,
-                                make_snapshot_command(spec, list_volume_names(volume_ids)));
+                                make_snapshot_command(spec, list_volume_names(volume_ids)),
+                                std::move(on_success));
 }
 
 CommandResult Administrator::delete_snapshot(const std::string& name) {

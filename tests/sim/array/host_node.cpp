@@ -1,13 +1,7 @@
 #include "sim/array/host_node.h"
 
-#include "lab/history/sector_data.h"
-
 namespace dyad::sim {
 namespace {
-
-history::SectorAddress get_first_sector(const HostIo& io) {
-  return {.volume_key = io.volume_id, .sector_index = io.offset_bytes / sector_bytes};
-}
 
 // As in Linux, a request that has used its retries ends with the status of its last attempt, which
 // can be a path error. A path error alone uses no retry.
@@ -32,6 +26,18 @@ HostNode::HostNode(Network& network, WriteBacklog& backlog, const host::Initiato
                {.clock_id = "sim", .first_write_id = next_write_id_, .has_zeroing_writes = true}),
       process_(network, machine_, {}),
       initiator_(process_.create_object<host::Initiator>(process_.get_reactor(0), options)) {}
+
+VolumeKeys HostNode::get_keys(VolumeId volume_id) const {
+  const auto keys = volume_keys_.find(volume_id);
+  return keys != volume_keys_.end()
+             ? keys->second
+             : VolumeKeys{{volume_id, get_volume_name(volume_id)}, volume_id};
+}
+
+history::SectorAddress HostNode::get_first_sector(const HostIo& io) const {
+  return {.volume_key = get_keys(io.volume_id).sector_key,
+          .sector_index = io.offset_bytes / sector_bytes};
+}
 
 void HostNode::submit_io(const HostIo& io, OnComplete on_complete) {
   OutstandingRequest& request = requests_.emplace_back();
@@ -131,14 +137,14 @@ void HostNode::complete_request(OutstandingRequest& request) {
     return;
   }
   record_progress(request);
-  std::vector<history::SectorRun> contents;
+  std::vector<history::SectorRun>& contents = last_contents_ = {};
   if (io.type == OperationType::read) {
     history::identify_sectors(get_first_sector(io), request.buffer, contents);
   }
   history_.record_operation({
       .type = io.type,
       .outcome = is_refused ? history::Outcome::error : history::Outcome::success,
-      .volume_index = history_.add_volume({io.volume_id, get_volume_name(io.volume_id)}),
+      .volume_index = history_.add_volume(get_keys(io.volume_id).identity),
       .first_sector = get_first_sector(io).sector_index,
       .sector_count = io.length_bytes / sector_bytes,
       .attempt_count = request.attempt_count,

@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "lab/history/history.h"
+#include "lab/history/sector_data.h"
 #include "lab/initiator/initiator.h"
 #include "sim/array/write_backlog.h"
 
@@ -15,6 +15,12 @@ constexpr history::WriteId lost_contents = history::min_write_id - 1;
 struct CommandTimes {
   Duration issue_time;
   Duration send_time;  // Until then it waited in its host's queue. It may still be there.
+};
+
+// A clone or a restored volume has a history of its own, and sectors that its origin has written.
+struct VolumeKeys {
+  history::VolumeIdentity identity;
+  uint64_t sector_key = 0;
 };
 
 class HostNode {
@@ -39,6 +45,11 @@ class HostNode {
   Machine& get_machine() { return machine_; }
   const host::Initiator& get_initiator() const { return initiator_; }
   const history::MemoryHistory& get_history() const { return history_; }
+  // Of the read whose OnComplete is running.
+  const std::vector<history::SectorRun>& get_last_contents() const { return last_contents_; }
+  VolumeKeys get_keys(VolumeId volume_id) const;
+  // The volume must have no outstanding request.
+  void set_keys(VolumeId volume_id, const VolumeKeys& keys) { volume_keys_[volume_id] = keys; }
 
   // If set, returns whether a read may fail with a media error.
   Callback<bool(const HostIo&)> may_fail_read;
@@ -63,6 +74,7 @@ class HostNode {
     OnComplete callback;
   };
 
+  history::SectorAddress get_first_sector(const HostIo& io) const;
   void record_progress(OutstandingRequest& request);
   void complete_request(OutstandingRequest& request);
   void finish_request(OutstandingRequest& request, history::WriteId result);
@@ -72,6 +84,8 @@ class HostNode {
   Machine& machine_;
   history::WriteId next_write_id_;
   history::MemoryHistory history_;
+  std::map<VolumeId, VolumeKeys> volume_keys_;
+  std::vector<history::SectorRun> last_contents_;
   std::list<OutstandingRequest> requests_;
   std::map<VolumeId, Duration> last_completion_times_;
   std::map<VolumeId, Duration> last_write_times_;

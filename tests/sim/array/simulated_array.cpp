@@ -224,11 +224,19 @@ StatusOr<history::WriteId> SimulatedArray::read_block(BlockAddress address) {
   return run_io({OperationType::read, address.volume_id, address.block_index * page_bytes});
 }
 
-Status SimulatedArray::check_history() {
+std::vector<const history::HistorySource*> SimulatedArray::list_histories() const {
   std::vector<const history::HistorySource*> histories;
   for (const HostNode& host : hosts_) {
     CHECK(host.is_idle());
     histories.push_back(&host.get_history());
+  }
+  return histories;
+}
+
+Status SimulatedArray::check_history(const history::HistorySource* added_history) {
+  std::vector<const history::HistorySource*> histories = list_histories();
+  if (added_history != nullptr) {
+    histories.push_back(added_history);
   }
   // A host fails the run at once for every error but an accepted refusal.
   ASSIGN_OR_RETURN(

@@ -55,7 +55,8 @@ class SimulatedArray {
   StatusOr<history::WriteId> write_block(BlockAddress address);
   StatusOr<history::WriteId> read_block(BlockAddress address);
   // Checks that every sector has been linearizable. No request may be outstanding.
-  Status check_history();
+  Status check_history(const history::HistorySource* added_history = nullptr);
+  std::vector<const history::HistorySource*> list_histories() const;
 
   // These read the enclosure's durable state.
   wire::ArrayConfig get_stored_config() const;

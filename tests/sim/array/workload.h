@@ -27,6 +27,7 @@ class Workload {
   // Issues the next `request_count` requests in a closed loop.
   void start_burst(uint32_t request_count);
   void stop();
+  bool is_running() const { return is_running_; }
   // These two access every sector, and wait until no request is outstanding.
   Status read_all_volumes() { return access_all_volumes(OperationType::read); }
   Status write_all_volumes() { return access_all_volumes(OperationType::write); }

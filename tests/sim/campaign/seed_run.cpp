@@ -2,6 +2,7 @@
 
 #include "sim/array/cluster_workload.h"
 #include "sim/array/home_faults.h"
+#include "sim/array/snapshot_workload.h"
 #include "sim/campaign/fault_injector.h"
 #include "sim/campaign/full_pool_episode.h"
 #include "sim/campaign/journal_episodes.h"
@@ -174,6 +175,10 @@ class SeedRun {
     if (array.get_options().cluster_host_count > 0) {
       cluster_.emplace(array, 200ms);
     }
+    if (has_store() && has_snapshots(array.get_options())) {
+      snapshots_.emplace(array, workload_);
+      snapshots_->start_background_commands(random_.choose_value<Duration>({30ms, 300ms, 1s}));
+    }
     if (has_store() && array.get_options().store.geometry->parity_count > 0) {
       const uint32_t faulty_drive_count = random_.draw_between(1, max_parity_count);
       store_faults_.emplace(array, faulty_drive_count, random_.choose_value({0U, 5U, 30U, 100U}));
@@ -201,7 +206,13 @@ class SeedRun {
       RETURN_IF_ERROR(run_corruption_episode());
     }
     RETURN_IF_ERROR(cluster_ ? cluster_->wait_for_progress() : Status());
-    return workload_.stop_and_verify();
+    if (!snapshots_) {
+      return workload_.stop_and_verify();
+    }
+    workload_.stop();
+    RETURN_IF_ERROR(snapshots_->resolve_commands(100));
+    RETURN_IF_ERROR(workload_.read_all_volumes());
+    return snapshots_->check_history();
   }
 
  private:
@@ -239,6 +250,7 @@ class SeedRun {
       administrator_.start_activation();
     }
     for (uint32_t count = random_.draw_between(1, 6); count > 0; --count) {
+      RETURN_IF_ERROR(start_snapshot_command());
       injector_.inject_fault();
       RETURN_IF_ERROR(wait_for_next_fault());
     }
@@ -255,7 +267,18 @@ class SeedRun {
     }
     RETURN_IF_ERROR(injector_.heal());
     workload_.stop();
+    RETURN_IF_ERROR(snapshots_ ? snapshots_->resolve_commands(30) : Status());
     return workload_.read_all_volumes();
+  }
+
+  // Returns at a random step of the command.
+  Status start_snapshot_command() {
+    if (!snapshots_ || random_.draw_percent(40)) {
+      return {};
+    }
+    workload_.start_burst(20);
+    snapshots_->start_random_command();
+    return array_.run_for(random_.draw_duration(4us, 20ms));
   }
 
   // Returns shortly after a random step of the recovery, under load. Every step of a takeover,
@@ -369,6 +392,7 @@ class SeedRun {
   bool needs_activation_ =
       array_.get_options().format_level < offered_format_level && random_.draw_percent(60);
   std::optional<ClusterWorkload> cluster_;
+  std::optional<SnapshotWorkload> snapshots_;
   std::optional<StoreFaults> store_faults_;
 };
 
@@ -385,10 +409,10 @@ SeedResult run_seed(uint64_t seed, const SeedKind& kind, TraceLevel trace_level)
       controller.tuning.cleanup_step_count = kind.has_mixed_traffic ? 32 : 4;
     }
   }
+  options.seed = seed;
   if (kind.has_store) {
     draw_store_options(option_random, kind.has_mixed_traffic, options);
   }
-  options.seed = seed;
   options.allows_overload = true;
   options.trace_level = trace_level;
   SimulatedArray array(std::move(options));

@@ -2,6 +2,7 @@
 
 #include "common/config/drive_edits.h"
 #include "common/format/volume_layout.h"
+#include "sim/array/snapshot_workload.h"
 #include "support/store/eager_adoption.h"
 
 namespace dyad::sim {
@@ -177,6 +178,7 @@ void draw_store_options(Random& random, bool has_mixed_traffic, ArrayOptions& op
   for (const VolumeOptions& volume : options.volumes) {
     written_bytes += volume.size_bytes - volume.unused_bytes;
   }
+  written_bytes *= has_snapshots(options) ? SnapshotWorkload::max_version_count : 1;
   // The usable capacity ignores the summary page of each stripe, which matters only in tiny ones.
   const uint64_t stripe_page_count =
       uint64_t{store.geometry->get_max_stripe_row_count()} * store.geometry->data_width;
@@ -187,6 +189,8 @@ void draw_store_options(Random& random, bool has_mixed_traffic, ArrayOptions& op
   }
   store.drive_bytes *= random.choose_value({1, 1, 2, 8});
 }
+
+bool has_snapshots(const ArrayOptions& options) { return options.seed % 5 < 2; }
 
 std::string describe_store(const StoreSpec& store) {
   const StoreGeometry& geometry = *store.geometry;

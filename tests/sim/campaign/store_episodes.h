@@ -9,6 +9,8 @@ namespace dyad::sim {
 // Puts the volumes of `options` in a store with a tiny geometry. Half of the pools are the smallest
 // whose usable capacity covers what the workload can write.
 void draw_store_options(Random& random, bool has_mixed_traffic, ArrayOptions& options);
+// Returns whether a seed of format level 4 has snapshots, clones and restores.
+bool has_snapshots(const ArrayOptions& options);
 std::string describe_store(const StoreSpec& store);
 
 // Gives one of the drives of `faults` a random fault, and returns its index.
