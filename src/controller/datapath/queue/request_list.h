@@ -105,6 +105,10 @@ inline bool is_about_to_expire(const IoRequest& request, TimePoint now) {
   return has_expired(request, now + min_hold_duration);
 }
 
+inline bool has_association_ended(const IoRequest& request) {
+  return request.deadline->load(std::memory_order_acquire) == TimePoint::min();
+}
+
 // Returns whether a write that starts now could commit after its host's I/O timeout, although its
 // retry would not. The host would then reset its path, and the write would be journaled again.
 inline bool is_too_late_to_start(const IoRequest& request, Duration commit_latency, TimePoint now) {

@@ -21,8 +21,7 @@ bool is_held_through_outage(const IoRequest& request, TimePoint now) {
 
 // A host whose commands get no `busy` answer can time out, and retry them on another path.
 bool is_abandoned_by_host(const IoRequest& request) {
-  return request.allows_long_hold &&
-         request.deadline->load(std::memory_order_acquire) == TimePoint::min();
+  return request.allows_long_hold && has_association_ended(request);
 }
 
 RequestClass get_base_class(const IoRequest& request) {
@@ -109,7 +108,7 @@ void RequestQueue::count_request(const IoRequest& request) {
 IoRequest& RequestQueue::remove_request(IoRequest& request) {
   Lane& lane = get_lane(request);
   lane.requests.erase(request);
-  has_removed_abandoned_request_ |= is_abandoned_by_host(request);
+  has_removed_abandoned_request_ |= has_association_ended(request);
   partly_written_count_ -= request.progress.is_partly_written ? 1 : 0;
   if (lane.requests.empty()) {
     waiting_classes_ &= ~make_class_mask(get_class(request));
@@ -154,6 +153,9 @@ void RequestQueue::expire_requests(TimePoint now) {
       complete_request(remove_request(request), IoStatus::aborted);
     }
   }
+  const uint64_t abandoned_count = seniority_.get_abandoned_count();
+  has_removed_abandoned_request_ |=
+      std::exchange(promoted_abandoned_count_, abandoned_count) != abandoned_count;
   if (std::exchange(has_removed_abandoned_request_, false)) {
     for (Lane& lane : lanes_) {
       seniority_.promote_retries(lane.requests);

@@ -83,6 +83,7 @@ class RequestQueue {
   uint32_t partly_written_count_ = 0;
   RequestClassMask waiting_classes_ = 0;
   bool has_removed_abandoned_request_ = false;  // Its retry may be queued already.
+  uint64_t promoted_abandoned_count_ = 0;       // See RetrySeniority::get_abandoned_count.
   TimePoint next_expiry_scan_time_ = TimePoint::min();
   std::array<Lane, request_class_count> lanes_;
 };

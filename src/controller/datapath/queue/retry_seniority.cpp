@@ -16,6 +16,7 @@ constexpr size_t set_size = 8;
 // A retry can wait this long in a congested path.
 constexpr Duration entry_retention = 2s;
 constexpr Duration max_turn_duration = 20ms;
+constexpr size_t max_window_reservation_count = 128;
 
 uint64_t hash_range(const IoRequest& request) {
   return mix_bits(mix_bits(mix_bits(uint64_t{request.host_id} << 32 | request.volume_id) +
@@ -53,6 +54,13 @@ void RetrySeniority::remember_request(const IoRequest& request, IoStatus status)
               status == IoStatus::proof_required && !has_started_slices(request));
 }
 
+void RetrySeniority::remember_if_abandoned(const IoRequest& request) {
+  if (has_association_ended(request)) {
+    remember_request(request);
+    ++abandoned_count_;
+  }
+}
+
 void RetrySeniority::store_entry(uint64_t hash, const IoRequest& request, bool is_same_command) {
   const IoRequest::Progress& progress = request.progress;
   TimePoint first_time = progress.first_arrival_time;
@@ -73,6 +81,9 @@ bool RetrySeniority::restore_age(IoRequest& request) {
     return request.prior_wait >= max_hold_duration;
   }
   progress.first_arrival_time = std::min(progress.first_arrival_time, entry->first_arrival_time);
+  std::erase_if(window_reservations_, [hash = hash_range(request)](const auto& reservation) {
+    return reservation.range_hash == hash;
+  });
   if (entry->is_same_command) {
     progress.arrival_time = std::max(entry->expiry_time - entry_retention,
                                      progress.arrival_time - max_hold_duration + min_hold_duration);
@@ -103,6 +114,29 @@ void RetrySeniority::reserve_turn(const IoRequest& request, TimePoint now) {
                     .first_arrival_time = request.progress.first_arrival_time,
                     .expiry_time = now + max_turn_duration});
   DEBUG_ONLY(check_invariants());
+}
+
+void RetrySeniority::reserve_window(const IoRequest& request, TimePoint now) {
+  if (window_reservations_.size() < max_window_reservation_count) {
+    window_reservations_.push_back({.range_hash = hash_range(request),
+                                    .byte_count = request.length_bytes,
+                                    .first_arrival_time = request.progress.first_arrival_time,
+                                    .expiry_time = now + max_turn_duration});
+  }
+}
+
+uint64_t RetrySeniority::count_reserved_bytes(const IoRequest& request, TimePoint now) {
+  std::erase_if(window_reservations_,
+                [&](const auto& reservation) { return now >= reservation.expiry_time; });
+  const bool is_large = request.length_bytes >= large_request_bytes;
+  uint64_t byte_count = 0;
+  for (const WindowReservation& reservation : window_reservations_) {
+    if (reservation.first_arrival_time <= request.progress.first_arrival_time &&
+        (reservation.byte_count >= large_request_bytes) == is_large) {
+      byte_count += reservation.byte_count;
+    }
+  }
+  return byte_count;
 }
 
 void RetrySeniority::check_invariants() const {

@@ -18,6 +18,10 @@ void insert_by_seniority(RequestList& requests, IoRequest& request);
 class RetrySeniority {
  public:
   void remember_request(const IoRequest& request, IoStatus status = IoStatus::busy);
+  // Call it before the end of a request that may have started. If its host has abandoned it, the
+  // retry may be queued already, so the queues must call promote_retries.
+  void remember_if_abandoned(const IoRequest& request);
+  uint64_t get_abandoned_count() const { return abandoned_count_; }
   // Gives a retry the age of its first attempt. Returns false for a new request.
   bool restore_age(IoRequest& request);
   // Moves up the retries that were queued before their earlier attempts were remembered.
@@ -29,6 +33,12 @@ class RetrySeniority {
   // Returns the classes of its volume that must wait because `request` would take a reserved turn.
   // If the turn is its own, the reservation ends.
   RequestClassMask claim_turn(const IoRequest& request, TimePoint now);
+
+  // Notes that its window had room for a write which was sent back as too late to start. Later
+  // writes leave that room until the retry arrives, or it would find the window full each time.
+  void reserve_window(const IoRequest& request, TimePoint now);
+  // Returns what earlier writes have reserved in the window of `request`.
+  uint64_t count_reserved_bytes(const IoRequest& request, TimePoint now);
 
   void check_invariants() const;
 
@@ -48,6 +58,13 @@ class RetrySeniority {
     TimePoint expiry_time;
   };
 
+  struct WindowReservation {
+    uint64_t range_hash = 0;
+    uint64_t byte_count = 0;
+    TimePoint first_arrival_time;
+    TimePoint expiry_time;
+  };
+
   // Returns the entry of `hash`, or else the one of its set that expires first.
   Entry& select_entry(uint64_t hash);
   void store_entry(uint64_t hash, const IoRequest& request, bool is_same_command);
@@ -57,7 +74,9 @@ class RetrySeniority {
 
   std::vector<Entry> entries_;
   TimePoint expiry_time_ = TimePoint::min();
+  uint64_t abandoned_count_ = 0;
   std::vector<Turn> turns_;  // At most one for each volume.
+  std::vector<WindowReservation> window_reservations_;
 };
 
 }  // namespace dyad

@@ -25,7 +25,8 @@ struct Demand {
   bool is_volume_stalled = false;     // It cannot destage, and this request would not repair it.
   // Of its journal and its partition. Only large writes are paced by it.
   double drive_headroom = ample_headroom;
-  VolumeLimiter* limiter = nullptr;  // Null without limits.
+  uint64_t reserved_window_bytes = 0;  // See RetrySeniority::reserve_window.
+  VolumeLimiter* limiter = nullptr;    // Null without limits.
 
   // Returns what counts toward compute_required_wait.
   Duration get_counted_wait() const {

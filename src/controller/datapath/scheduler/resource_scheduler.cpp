@@ -197,7 +197,8 @@ Decision ResourceScheduler::check_window(const Demand& demand) {
   }
   // A host within its share does not wait for the window that others have filled.
   const bool leaves_half = demand.request_class == excess_write && demand.age < max_lead_penalty;
-  if (window->get_in_flight_bytes() >= window->get_size_bytes() / (leaves_half ? 2 : 1) &&
+  if (window->get_in_flight_bytes() + demand.reserved_window_bytes >=
+          window->get_size_bytes() / (leaves_half ? 2 : 1) &&
       (is_large(demand) || demand.has_volume_writes_in_flight)) {
     const bool uses_drives = demand.is_volume_journaling || window == &read_window_;
     return {uses_drives ? WaitReason::drives : WaitReason::mirror_link, max_decision_delay};

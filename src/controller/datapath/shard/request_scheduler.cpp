@@ -133,6 +133,9 @@ RequestClassMask RequestScheduler::admit_request(Volume& volume,
       .drive_headroom = selection.request_class == RequestClass::large_write
                             ? owner.get_drive_headroom()
                             : ample_headroom,
+      .reserved_window_bytes = request.operation == IoOperation::write && !has_started
+                                   ? shard_.seniority.count_reserved_bytes(request, round_.time)
+                                   : 0,
       .limiter = volume.get_limiter()};
   const Decision decision = shard_.resources.check_request(demand);
   if (decision.reason == WaitReason::drives && demand.request_class == RequestClass::large_write) {
@@ -178,6 +181,7 @@ RequestClassMask RequestScheduler::start_write(Volume& volume, const Demand& dem
     if (window != nullptr &&
         is_too_late_to_start(request, window->get_last_latency(), round_.time)) {
       shard_.seniority.remember_request(request);
+      shard_.seniority.reserve_window(request, round_.time);
       complete_request(queue.take_first(demand.request_class), IoStatus::aborted);
       return 0;
     }

@@ -473,6 +473,7 @@ void VolumeOwner::commit_writes() {
   while (!uncommitted_writes_.empty() &&
          uncommitted_writes_.front()->progress.awaited_sequence <= commit_lsn) {
     IoRequest& request = uncommitted_writes_.pop_front();
+    shard_.seniority.remember_if_abandoned(request);
     complete_request(request, assignment_.policy.revocations.get_write_status(request));
   }
 }
@@ -538,6 +539,7 @@ void VolumeOwner::abandon_requests(AbandonScope scope) {
     IoRequest& request = *std::exchange(next, next->progress.next);
     if (should_abandon(request, scope)) {
       add_read_barrier(request, request.progress.awaited_sequence);
+      shard_.seniority.remember_request(request);
       complete_request(uncommitted_writes_.erase(request), IoStatus::busy);
     }
   }
