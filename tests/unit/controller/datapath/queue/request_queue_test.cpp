@@ -15,10 +15,12 @@ struct TestWrite : IoRequest {
     length_bytes = page_bytes;
     data = contents.data();
     origin = &reactor;
+    deadline = &association_deadline;
     on_complete = [](IoRequest& request) { static_cast<TestWrite&>(request).is_complete = true; };
   }
 
   std::array<std::byte, page_bytes> contents{};
+  std::atomic<TimePoint> association_deadline{TimePoint::max()};
   bool is_complete = false;
 };
 
