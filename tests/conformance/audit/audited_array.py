@@ -28,6 +28,7 @@ PROFILES = {
 LEVEL_4_PROFILES = ("level4", "nobattery")
 # From format level 3, an array survives a power loss and can be rolled back.
 JOURNALED_PROFILES = (*LEVEL_4_PROFILES, "level3")
+DRIVE_BYTES = 256 << 20  # A long run then reuses its segments.
 PLANNED_LIMIT, FAILURE_LIMIT, NO_LIMIT = 1.0, 2.0, math.inf
 
 
@@ -50,7 +51,7 @@ class AuditedArray:
         options are further flags of `dyad lab up`.
         """
         defaults = {"volumes": 2, "volume_size": "4MiB", "cache_size": "16MiB", "link_faults": True}
-        defaults["drive_size"] = "256MiB"  # A long run then reuses its segments.
+        defaults["drive_size"] = DRIVE_BYTES
         has_nvme = NvmeHost in self.host_types
         has_iscsi = IscsiHost in self.host_types and options.get("format_level") != 1
         hosts = [(NvmeHost, *entry) for entry in NVME_HOSTS.items()] if has_nvme else []

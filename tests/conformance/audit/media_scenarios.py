@@ -1,13 +1,19 @@
 """Swapped files, power losses, and drives that bulk writers saturate."""
 
 import itertools
-import os
+import re
 import struct
 import time
 
 from lab_harness import run_program, wait_until
 
-from .audited_array import FAILURE_LIMIT, JOURNALED_PROFILES, LEVEL_4_PROFILES, NO_LIMIT
+from .audited_array import (
+    DRIVE_BYTES,
+    FAILURE_LIMIT,
+    JOURNALED_PROFILES,
+    LEVEL_4_PROFILES,
+    NO_LIMIT,
+)
 from .catalog import register_scenario
 from .multipath import STOCK_TIMEOUTS
 from .record import Request
@@ -21,8 +27,8 @@ BULK_QUEUE_DEPTH = 64
 def read_write_count(path):
     """Returns a drive's change_count and sync_count (docs/enclosure.md)."""
     with path.open("rb") as drive:
-        drive.seek(-4096, os.SEEK_END)
-        return struct.unpack_from("<32xQ472xQ", drive.read())
+        drive.seek(DRIVE_BYTES)
+        return struct.unpack_from("<32xQ472xQ", drive.read(4096))
 
 
 def is_older_than_original(path):
@@ -124,12 +130,23 @@ def replace_open_drive_files(array):
     # No write succeeds after the renames, but a count can still advance for an earlier one.
     must_refuse = any(map(is_older_than_original, paths))
     wait_for_probes(array, "a", 1000)
+    log_path = array.lab.directory / "enclosure.log"
+    log_length = len(log_path.read_text())
     result = array.lab.inject_fault("restart", "enclosure", check=False)
-    if must_refuse or result.returncode != 0:
+    refused_paths = []
+    if array.format_level == 4 and result.returncode == 0:  # It starts without the old drives.
+        names = re.findall(
+            r"starting without .*/(\S+) is an old copy", log_path.read_text()[log_length:]
+        )
+        refused_paths = [path for path in paths if path.name in names]
+        assert all(map(is_older_than_original, refused_paths))
+    elif must_refuse or result.returncode != 0:
         assert array.format_level >= 3 and ".img is an old copy" in result.stderr, result
-        assert any(map(is_older_than_original, paths))
-        for path in paths:
-            path.with_suffix(".original").rename(path)
+        # At level 4, the running enclosure has taken each current copy into use.
+        refused_paths = list(filter(is_older_than_original, paths))
+        assert refused_paths
+    for path in refused_paths:
+        path.with_suffix(".original").rename(path)
     for path in paths:
         path.with_suffix(".original").unlink(missing_ok=True)
     array.inject_fault("restart", "enclosure")
