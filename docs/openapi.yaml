@@ -454,6 +454,7 @@ paths:
                 type: object
                 properties:
                   type: {type: string}
+                  reserved_by: {type: [string, "null"], description: The host that holds a SCSI RESERVE.}
                   generation: {type: integer}
                   registrations:
                     type: array

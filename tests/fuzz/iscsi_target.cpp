@@ -1,4 +1,5 @@
 // Host 1 mutates its logins, PDUs and CDBs. Host 2 follows the protocol. Host N sees only LUN N.
+#include "controller/frontend/common/range_report.h"
 #include "controller/frontend/iscsi/target.h"
 
 #include "common/reservations/commands.h"
@@ -62,6 +63,9 @@ class IscsiFixture final : private VolumeService {
                                 take_struct<ReservationCommand>(command).value());
     } else if (request.operation == IoOperation::report_reservations) {
       std::ranges::copy(view_bytes(encode_host_reservations(reservations)), request.data);
+    } else if (request.operation == IoOperation::report_ranges) {
+      CHECK(request.offset_bytes < request.query.end_offset_bytes);
+      RangeReport::create_in(request.data).end_page_index = request.offset_bytes / page_bytes + 1;
     } else {
       CHECK((request.offset_bytes | request.length_bytes) % sector_bytes == 0);
       CHECK(request.offset_bytes / sector_bytes + request.length_bytes / sector_bytes <=
@@ -211,6 +215,22 @@ class IscsiHost {
   uint32_t cmd_sn_ = 0;
 };
 
+// Copies within the volume, whose UUID is all zeros.
+void send_copy_command(Input& input, IscsiHost& host) {
+  const uint32_t block_count = input.choose_value({1U, 9U, 255U});
+  const std::array<scsi::BigEndian<4>, 19> list{
+      // The header, with the sizes of both lists.
+      0x01'00'0020, 0, 28, 0,
+      // One device.
+      0xE400'0000, 0x01'03'00'10, 0x6'024459'0, 0, 0, 0, 0, sector_bytes,
+      // One segment.
+      0x02'00'0018, 0, block_count, 0, 0, 0, input.mutate_number(volume_block_count - block_count)};
+  scsi::Cdb cdb{0x83};
+  cdb[13] = sizeof(list);
+  host.send_command(cdb, iscsi::flag_write, sizeof(list),
+                    input.mutate_message(encode_message(list)));
+}
+
 // Sends any supported command, with a range that ends at the end of the volume.
 void send_any_command(Input& input, IscsiHost& host) {
   using enum scsi::CommandType;
@@ -237,7 +257,9 @@ void send_any_command(Input& input, IscsiHost& host) {
   }
   cdb[length_end - 1] = static_cast<uint8_t>(length);
 
-  if (has_list) {
+  if (format.type == extended_copy) {
+    send_copy_command(input, host);
+  } else if (has_list) {
     using List = std::array<scsi::BigEndian<4>, 6>;
     const List list =
         format.type == unmap

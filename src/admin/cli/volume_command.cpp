@@ -215,6 +215,10 @@ std::string format_reservations(const Json& reservations) {
   if (reservations.contains("deleted")) {
     return format_later_deletion(reservations);
   }
+  if (!reservations.value("reserved_by", Json()).is_null()) {
+    return fmt::format("reservation: SCSI RESERVE by host {}\n",
+                       format_member(reservations, "reserved_by"));
+  }
   TextTable table{{"HOST", "PROTOCOL", "KEY", "HOLDER"}};
   for (const Json& entry : reservations.at("registrations")) {
     table.push_back({format_member(entry, "host"), format_member(entry, "protocol"),

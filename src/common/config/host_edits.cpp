@@ -9,6 +9,7 @@
 #include "common/base/limits.h"
 #include "common/config/luns.h"
 #include "common/config/names.h"
+#include "common/config/snapshot_rules.h"
 #include "common/config/volume_edits.h"
 #include "common/nvme_wire/nvme_authentication.h"
 #include "common/reservations/commands.h"
@@ -285,6 +286,18 @@ Status set_host_dhchap(wire::ArrayConfig& config, std::string_view name,
   }
   host.set_dhchap_host_secret(host_secret);
   host.set_dhchap_controller_secret(controller_secret);
+  return {};
+}
+
+Status release_unit_reservation(wire::ArrayConfig& config, VolumeId volume_id,
+                                const UnitReservation& reservation) {
+  wire::VolumeConfig* volume = find_stored_volume(config, volume_id);
+  HostReservations state = volume != nullptr ? get_host_reservations(*volume) : HostReservations();
+  if (volume == nullptr || state.unit_reservation != reservation) {
+    return make_error(StatusCode::kAborted, "volume_id={} has another reservation", volume_id);
+  }
+  state.unit_reservation.reset();
+  volume->set_host_reservations(encode_host_reservations(state));
   return {};
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/config/array_config.h"
+#include "common/reservations/state.h"
 
 namespace dyad {
 
@@ -54,6 +55,10 @@ Status set_host_relogin_delay(wire::ArrayConfig& config, std::string_view name, 
 // Replaces a host's DH-HMAC-CHAP secrets. An empty one is removed.
 Status set_host_dhchap(wire::ArrayConfig& config, std::string_view name,
                        const std::string& host_secret, const std::string& controller_secret);
+
+// Fails with kAborted unless the volume has exactly that SCSI RESERVE.
+Status release_unit_reservation(wire::ArrayConfig& config, VolumeId volume_id,
+                                const UnitReservation& reservation);
 
 // Both are idempotent. A host that maps all volumes and unmaps some keeps the other present ones.
 // Mapping a volume again changes its access to that of `volumes`.

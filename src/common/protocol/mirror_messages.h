@@ -31,7 +31,7 @@ enum class MirrorMessage : uint16_t {
   record_ack = 10,       // VolumeLsn: the last live record stored.
   resync_ack = 11,       // VolumeLsn: as record_ack, and resync_end has been stored.
   repair_reply = 12,     // RecordDescriptor and data.
-  forward_request = 13,  // ForwardRequest and a write's data.
+  forward_request = 13,  // ForwardRequest, and a write's data or a VersionQuery.
   forward_query = 15,    // ForwardQuery. A forward_reply answers it.
 };
 

@@ -116,6 +116,7 @@ struct HostReservations {
 
   bool operator==(const HostReservations&) const = default;
 
+  bool is_reserved() const { return type != ReservationType::none || unit_reservation; }
   const Registration* find_registration(const InitiatorId& initiator) const;
   // Returns the first holder, or null.
   const Registration* find_holder() const;

@@ -479,11 +479,22 @@ void Coordinator::publish_catalog(Callback<void()> on_applied) {
   catalog.redirected_hosts = redirected_hosts_ = update_redirected_hosts();
   catalog.needs_current_paths = detector_.is_mirror_link_down() || observe().is_partner_drained;
   catalog.is_isolated = is_isolated_;
+  catalog.is_space_low = host_space_.is_low();
   catalog.is_last_controller = is_isolated_ && is_last_controller();
   catalog.is_mirror_link_down = is_mirror_link_down_ = detector_.is_mirror_link_down();
   catalog.login_hold_duration = detector_.get_timeouts().yield_delay + takeover_allowance;
   front_end_->update_catalog(std::make_shared<const Catalog>(std::move(catalog)),
                              std::move(on_applied));
+}
+
+void Coordinator::report_space_to_hosts() {
+  if (store_.get_state().config->has_store() && host_space_.is_due(reactor_.get_time())) {
+    const bool was_low = host_space_.is_low();
+    set_space_report(host_space_.measure_space(get_view(), reactor_.get_time()));
+    if (host_space_.is_low() != was_low) {
+      publish_catalog([] {});
+    }
+  }
 }
 
 bool Coordinator::is_restart_pending() const {

@@ -14,6 +14,7 @@
 #include "controller/failover/config_updates.h"
 #include "controller/failover/heartbeat_monitor.h"
 #include "controller/failover/host_reservation_store.h"
+#include "controller/failover/host_space.h"
 #include "controller/failover/notification_delay.h"
 #include "controller/failover/observer_feed.h"
 #include "controller/failover/outcome_relay.h"
@@ -74,6 +75,8 @@ class Coordinator : public ControlPlane, public CatalogSource {
     shards_ != nullptr ? shards_->find_lost_ranges(std::move(query))
                        : ControlPlane::find_lost_ranges(std::move(query));
   }
+  void release_unit(VolumeId volume_id, const UnitReservation& reservation,
+                    Callback<void()> on_done) override;
   void report_host_paths() override { exchange_reports(); }
   void set_restart_pending(bool is_pending) override;
   void add_observer(Callback<void()> on_change) override {
@@ -123,6 +126,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   void check_isolation();
   bool is_last_controller() const;
   void check_shards();
+  void report_space_to_hosts();
   void refresh_checkpoints_if_awaited();
   bool do_both_have_batteries() const;
   std::set<PartitionId> list_partitions_requested_by_peer() const;
@@ -185,6 +189,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   TimePoint region_change_time_ = reactor_.get_time();
   wire::StoreReport store_report_;
   SpaceExchange space_exchange_;
+  HostSpace host_space_;
   uint32_t record_format_level_ = format_levels.max;  // The highest until the shards report it.
   RecoveryFailures recovery_failures_;
   DataPathSample data_path_sample_;  // Of the last tick.

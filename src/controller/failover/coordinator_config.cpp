@@ -2,6 +2,8 @@
 // is current (safety rule 15).
 #include "controller/failover/coordinator.h"
 
+#include "common/config/host_edits.h"
+
 namespace dyad {
 namespace {
 
@@ -41,6 +43,15 @@ void Coordinator::start_snapshot_services() {
 void Coordinator::update_records(RecordMutation mutation, Callback<void(Status)> on_done) {
   config_updates_.enqueue_update({.mutation = std::move(mutation), .on_done = std::move(on_done)});
   wake_loop();
+}
+
+void Coordinator::release_unit(VolumeId volume_id, const UnitReservation& reservation,
+                               Callback<void()> on_done) {
+  update_config(
+      [volume_id, reservation](const ArrayView&, wire::ArrayConfig& config) {
+        return release_unit_reservation(config, volume_id, reservation);
+      },
+      [on_done = std::move(on_done)](const Status&) mutable { on_done(); });
 }
 
 // The periodic heartbeat also answers the request, in case the partner is slow.

@@ -227,6 +227,7 @@ void Coordinator::check_shards() {
         store_.get_state().config->store(), report.partitions,
         get_session() != nullptr ? get_session()->get_partner_report() : nullptr,
         reactor_.get_time());
+    report_space_to_hosts();
     refresh_checkpoints_if_awaited();
     options_.on_progress();
     exchange_reports();

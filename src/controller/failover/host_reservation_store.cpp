@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "common/base/check.h"
+#include "common/config/feature_use.h"
 #include "common/config/record_fields.h"
 #include "common/config/volume_edits.h"
 
@@ -25,7 +26,9 @@ IoStatus apply_change(const wire::ArrayConfig& config, const ReservationChange& 
   if (state != change.expected_state) {
     return IoStatus::busy;  // An administrator has cleared the reservations.
   }
-  if (!has_feature(config.format_level(), Feature::host_reservations)) {
+  if (!has_feature(config.format_level(), Feature::host_reservations) ||
+      (!has_feature(get_usable_format_level(config), Feature::unit_reservations) &&
+       decode_host_reservations(view_bytes(change.new_state))->unit_reservation)) {
     return IoStatus::unsupported;
   }
   state = change.new_state;

@@ -1,6 +1,7 @@
 """A blocking iSCSI initiator that shares no code with the target, and can break the protocol."""
 
 import itertools
+import json
 import socket
 import struct
 from dataclasses import dataclass
@@ -172,6 +173,23 @@ class Session:
     def write_blocks(self, lun, first_block, data):
         return self.execute(lun, make_block_cdb(0x8A, first_block, len(data) // 512), data)[0]
 
+    def unmap_blocks(self, lun, first_block, block_count):
+        parameters = struct.pack(">HH4xQI4x", 22, 16, first_block, block_count)
+        return self.execute(lun, struct.pack(">B6xHx", 0x42, len(parameters)), parameters)[0]
+
+    def list_mapped_ranges(self, lun, first_block, end_block):
+        """Returns the (first block, end block) of each range that GET LBA STATUS calls mapped."""
+        ranges = []
+        while first_block < end_block:
+            data = self.read_data(lun, make_block_cdb(0x9E, first_block, 65536, 0x12), 65536)
+            for block, block_count, state in struct.iter_unpack(">QIB3x", data[8:]):
+                assert block == first_block and block_count > 0
+                first_block += block_count
+                if state == 0:
+                    start = ranges.pop()[0] if ranges and ranges[-1][1] == block else block
+                    ranges.append((start, first_block))
+        return ranges
+
     def take_attentions(self, lun):
         """Returns the pending unit attentions other than POWER_ON."""
         attentions = []
@@ -200,6 +218,22 @@ def get_portal(status, slot, port_index=0):
 
 def get_url(status, slot, lun=0):
     return f"iscsi://{get_portal(status, slot)}/{status['iqn']}/{lun}"
+
+
+def get_qemu_disk(status, slot, lun=0):
+    options = {
+        "driver": "iscsi",
+        "transport": "tcp",
+        "portal": get_portal(status, slot),
+        "target": status["iqn"],
+        "lun": lun,
+        "initiator-name": HOST_IQN,
+    }
+    return "json:" + json.dumps({"driver": "raw", "file": options})
+
+
+def get_host_name(status, host_iqn=HOST_IQN):
+    return next(host["name"] for host in status["hosts"] if host["iqn"] == host_iqn)
 
 
 def log_in(status, slot, host_iqn=HOST_IQN, **keys):

@@ -16,7 +16,7 @@ namespace {
 using State = Exchange::State;
 using Edit = std::function<Status(wire::ArrayConfig&)>;
 
-enum class Revocation : uint8_t { preempt, unit_reset, target_reset, unmap, rename };
+enum class Revocation : uint8_t { preempt, unit_reset, target_reset, unmap, rename, write_protect };
 constexpr std::array all_revocations{Revocation::preempt, Revocation::unit_reset,
                                      Revocation::target_reset, Revocation::unmap,
                                      Revocation::rename};
@@ -39,10 +39,8 @@ constexpr std::byte arbiter_value{0xAA};
 // One volume, with a victim that has both protocols and an arbiter that fences it.
 class RevocationScenario : public Scenario {
  public:
-  explicit RevocationScenario(uint64_t seed = 1)
-      : Scenario({.seed = seed,
-                  .volumes = std::vector<VolumeOptions>(shared_nsid - 1),
-                  .hosts = std::vector<host::InitiatorOptions>(victim_host_index)}) {
+  explicit RevocationScenario(uint64_t seed = 1, uint32_t format_level = offered_format_level)
+      : Scenario(make_options(seed, format_level)) {
     edit_config([this](wire::ArrayConfig& config) { return add_volume_and_hosts(config); });
     for (const Slot slot : all_slots) {
       expect_success(retry_command(
@@ -92,6 +90,12 @@ class RevocationScenario : public Scenario {
     } else if (revocation == Revocation::unmap) {
       set_victim_mapped(false);
       set_victim_mapped(true);
+    } else if (revocation == Revocation::write_protect) {
+      for (const bool is_read_only : {true, false}) {
+        edit_config([is_read_only](wire::ArrayConfig& config) {
+          return map_volumes(config, "victim", {.names = {"shared"}, .is_read_only = is_read_only});
+        });
+      }
     } else if (revocation == Revocation::rename) {
       for (const char* iqn : {"iqn.2025-01.example:renamed", victim_iqn}) {
         edit_config(
@@ -181,6 +185,14 @@ class RevocationScenario : public Scenario {
 
  private:
   using Command = absl::FunctionRef<const Exchange&(Slot)>;
+
+  static ArrayOptions make_options(uint64_t seed, uint32_t format_level) {
+    ArrayOptions options{.seed = seed,
+                         .volumes = std::vector<VolumeOptions>(shared_nsid - 1),
+                         .hosts = std::vector<host::InitiatorOptions>(victim_host_index)};
+    options.format_level = format_level;
+    return options;
+  }
 
   Status add_volume_and_hosts(wire::ArrayConfig& config) {
     for (const Slot slot : all_slots) {
@@ -279,6 +291,22 @@ TEST_F(HeldWrites, EveryRevocationStopsThemOnEveryPath) {
         const bool is_logged_out = revocation == Revocation::rename && &victim == &iscsi_victim;
         ASSERT_EQ(last_held_write->state, is_logged_out ? State::disconnected : State::retryable);
       }
+    }
+  }
+}
+
+TEST(HeldWritesInStore, WriteProtectionStopsThemOnEveryPath) {
+  RevocationScenario scenario(1, store_format_level);
+  for (const Stage stage : {Stage::data_transfer, Stage::rate_limit}) {
+    for (size_t path_index = 0; path_index < 2 * scenario.victims.size(); ++path_index) {
+      SCOPED_TRACE(fmt::format("stage={} path_index={}", static_cast<int>(stage), path_index));
+      ScriptedHost& victim = *scenario.victims[path_index / 2];
+      const Slot slot = to_slot(path_index % 2);
+      scenario.hold_writes(victim, slot, stage);
+      scenario.revoke_and_restore(Revocation::write_protect);
+      scenario.overwrite_blocks();
+      scenario.release_writes_and_verify(victim, slot);
+      ASSERT_EQ(scenario.last_held_write->state, State::retryable);
     }
   }
 }

@@ -312,6 +312,50 @@ class MapScenario {
     }
   }
 
+  // Unlisted blocks must equal those of the base version. A map without lost pages must list
+  // exactly the mapped blocks, and no block of a version that is compared with itself.
+  void check_found_block(const MapKey& key, VersionId base_id, const FoundRange* range) {
+    const MapModel::Expectation expected = model_.get_expectation(key, catalog_);
+    const MapModel::Expectation base =
+        base_id != 0 ? model_.get_expectation({key.block_index, key.family_id, base_id}, catalog_)
+                     : MapModel::Expectation();
+    bool is_correct = base_id != key.version_id;
+    if (range == nullptr) {
+      is_correct = expected.value.value_or(MapValue()).pointer.checksum ==
+                   base.value.value_or(MapValue()).pointer.checksum;
+    } else if (!range->may_have_data) {
+      is_correct &= !expected.value && base_id != 0;
+    } else if (base_id == 0 || catalog_.inherits_from(key.family_id, key.version_id, base_id)) {
+      is_correct &= expected.value || expected.may_be_lost;
+    }
+    if (!is_correct) {
+      require(false,
+              fmt::format("find_ranges is wrong at family_id={} block_index={} version_id={} "
+                          "base_version_id={}",
+                          key.family_id, key.block_index, key.version_id, base_id));
+    }
+  }
+
+  Task<> check_found_ranges(MapKey key, uint64_t block_count, VersionId base_id) {
+    const RangeQuery query{
+        {get_position(key), get_position(key) + block_count - 1}, key.version_id, base_id};
+    co_await map_->load_ranges(query);
+    if (catalog_.is_deleted(key.family_id, key.version_id) ||
+        (base_id != 0 && catalog_.is_deleted(key.family_id, base_id)) ||
+        std::ranges::count(family_ids_, key.family_id) == 0) {
+      co_return;
+    }
+    const RangeStep step = map_->try_find_ranges(query).value();
+    require(query.interval.contains(step.last), "find_ranges has made no progress");
+    auto range = step.ranges.begin();
+    for (MapPosition position = query.interval.first; position <= step.last; ++position) {
+      range += range != step.ranges.end() && range->interval.last < position ? 1 : 0;
+      const bool is_listed = range != step.ranges.end() && range->interval.contains(position);
+      check_found_block(make_map_key(position, key.version_id), base_id,
+                        is_listed ? &*range : nullptr);
+    }
+  }
+
   Task<> check_blocks() {
     const FamilyId family_id = random_.choose_element(family_ids_);
     const std::span<const VersionId> readable_ids = catalog_.get_readable_versions(family_id);
@@ -328,6 +372,9 @@ class MapScenario {
     }
     for (const MapKey& key : first_keys) {
       co_await check_range(key, block_count_);
+      const MapKey& other = random_.choose_element(first_keys);
+      co_await check_found_ranges(key, block_count_,
+                                  other.family_id == key.family_id ? other.version_id : 0);
     }
   }
 

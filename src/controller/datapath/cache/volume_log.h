@@ -132,6 +132,9 @@ class VolumeLog {
                                                                   Lsn max_lsn = UINT64_MAX) const {
     return find_latest_records(page_index, zero_ranges_.find_lsn(page_index, max_lsn), max_lsn);
   }
+  bool is_page_discarded(uint64_t page_index) const {
+    return zero_ranges_.find_lsn(page_index) != 0;
+  }
   // Returns whether any record, committed or not, may overlap the page.
   bool may_overlap(uint64_t page_index) const;
   CachedRecord* find_record(const RecordDescriptor& descriptor) const;

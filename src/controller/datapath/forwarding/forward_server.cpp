@@ -3,6 +3,7 @@
 #include "common/reservations/commands.h"
 
 #include "common/base/check.h"
+#include "controller/frontend/common/range_report.h"
 
 namespace dyad {
 namespace {
@@ -25,6 +26,8 @@ bool has_valid_range(const ForwardRequest& message, uint32_t transfer_limit_byte
       return offset_bytes == 0 && length_bytes == sizeof(ReservationCommand);
     case IoOperation::report_reservations:
       return offset_bytes == 0 && length_bytes == max_encoded_reservations_bytes;
+    case IoOperation::report_ranges:
+      return length_bytes == range_report_bytes;
     default:
       return has_sectors && length_bytes <= transfer_limit_bytes;
   }
@@ -41,7 +44,10 @@ void ForwardServer::begin_session() {
 
 StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
   const auto message = take_struct<ForwardRequest>(body);
-  if (!message) {
+  const auto query = message && uses_version_query(static_cast<IoOperation>(message->operation))
+                         ? take_struct<VersionQuery>(body)
+                         : VersionQuery();
+  if (!message || !query) {
     return make_input_error("forward_request is truncated");
   }
   if (message->request_id != 0 && message->request_index >= partner_index_count) {
@@ -62,6 +68,7 @@ StatusOr<IoRequest*> ForwardServer::receive_request(Bytes body) {
   request.volume_id = message->volume_id;
   request.offset_bytes = message->offset_bytes;
   request.length_bytes = message->length_bytes;
+  request.query = *query;
   request.buffer = buffers_.acquire(get_transfer_bytes(request));
   request.data = request.buffer.data();
   std::copy_n(body.data(), body.size(), request.data);

@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "controller/frontend/common/command_effect.h"
+#include "controller/frontend/common/range_report.h"
 
 namespace dyad {
 namespace {
@@ -182,7 +183,10 @@ void Forwarder::forward_request(IoRequest& request, const VolumeAssignment& assi
       .access_generation = request.access_generation,
       .request_id = request_id,
       .age_ns = static_cast<uint64_t>(Duration(now - request.progress.first_arrival_time).count())};
-  const Bytes payload(request.data, get_input_bytes(request.operation, request.length_bytes));
+  const Bytes payload =
+      uses_version_query(request.operation)
+          ? view_struct(request.query)
+          : Bytes(request.data, get_input_bytes(request.operation, request.length_bytes));
   shard_.link->send(MirrorMessage::forward_request, message, payload);
 }
 
@@ -217,11 +221,15 @@ StatusOr<IoRequest*> Forwarder::receive_reply(Bytes body) {
     return make_input_error("forward_reply has {} data bytes for length_bytes={}", body.size(),
                             request.length_bytes);
   }
+  std::copy_n(body.data(), body.size(), request.data);
+  if (request.operation == IoOperation::report_ranges && status == IoStatus::ok &&
+      !RangeReport::get_from(request.data).is_well_formed(request.offset_bytes / page_bytes)) {
+    return make_input_error("forward_reply has a malformed range report");
+  }
   remove_request(reply->request_index);
   if (is_misrouted(status)) {
     return &request;
   }
-  std::copy_n(body.data(), body.size(), request.data);
   request.challenge = {.slot = get_partner(shard_.options.access.slot),
                        .stamp = {.boot_id = reply->challenge.boot_id,
                                  .time = TimePoint(Duration(reply->challenge.time_ns))}};

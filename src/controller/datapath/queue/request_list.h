@@ -36,6 +36,16 @@ inline uint64_t get_transfer_bytes(const IoRequest& request) {
          get_output_bytes(request.operation, request.length_bytes);
 }
 
+inline uint64_t get_end_offset(const IoRequest& request) {
+  return request.operation == IoOperation::report_ranges
+             ? request.query.end_offset_bytes
+             : request.offset_bytes + request.length_bytes;
+}
+
+inline bool reads_snapshot(const IoRequest& request) {
+  return uses_version_query(request.operation) && request.query.version_id != 0;
+}
+
 // Returns whether some of a write's slices have records.
 inline bool has_started_slices(const IoRequest& request) {
   return request.operation == IoOperation::write && request.progress.issued_bytes > 0;

@@ -28,6 +28,7 @@ RequestClass get_base_class(const IoRequest& request) {
   const bool is_large = request.length_bytes >= large_request_bytes;
   switch (request.operation) {
     case IoOperation::read:
+    case IoOperation::read_version:
       return is_large ? RequestClass::large_read : RequestClass::small_read;
     case IoOperation::write:
       return is_large ? RequestClass::large_write : RequestClass::small_write;

@@ -13,7 +13,7 @@ constexpr uint64_t large_request_bytes = 64 * kib;
 enum class RequestClass : uint8_t {
   small_read,
   large_read,
-  reservation_report,
+  reservation_report,  // A report of ranges too.
   zero,
   compare_and_write,
   small_write,

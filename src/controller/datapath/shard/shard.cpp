@@ -254,7 +254,7 @@ void Shard::submit_request(IoRequest& request, bool is_from_partner) {
                       .is_from_partner = is_from_partner};
   wait_times_.add_wait(WaitReason::transfer, request.length_bytes >= large_request_bytes,
                        is_from_partner ? Duration() : request.transfer_wait);
-  (request.operation == IoOperation::read ? totals_.read_count : totals_.write_count) +=
+  (is_read_operation(request.operation) ? totals_.read_count : totals_.write_count) +=
       is_from_partner ? 0 : 1;
   host_bytes_ += is_from_partner ? 0 : get_transfer_bytes(request);
   route_request(request);

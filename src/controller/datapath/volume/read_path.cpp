@@ -1,6 +1,7 @@
 #include "controller/datapath/volume/read_path.h"
 
 #include "common/base/check.h"
+#include "controller/datapath/volume/cached_ranges.h"
 
 namespace dyad {
 namespace {
@@ -14,6 +15,7 @@ ReadPath::ReadPath(ShardContext& shard, VolumeLog& log, BackingStore& store,
                    Callback<void()> on_progress)
     : shard_(shard),
       log_(log),
+      store_(store),
       assignment_(assignment),
       blocking_writes_(blocking_writes),
       on_progress_(std::move(on_progress)),
@@ -86,11 +88,63 @@ bool ReadPath::gather_sectors(IoRequest& request) {
       overlaps_any(blocking_writes_, request)) {
     return false;
   }
+  if (uses_version_query(request.operation)) {
+    return request.progress.issued_bytes == request.length_bytes || execute_query(request);
+  }
   Run run;
   while (request.progress.issued_bytes < request.length_bytes && gather_page(request, run)) {
   }
   read_from_drives(request, run);
   return request.progress.issued_bytes == request.length_bytes;
+}
+
+VersionState ReadPath::prepare_versions(const IoRequest& request) {
+  const VersionQuery& query = request.query;
+  if (request.operation == IoOperation::report_ranges && query.version_id == 0 &&
+      query.base_version_id == 0) {
+    return VersionState::stored;
+  }
+  VersionStore* versions = store_.get_version_store();
+  if (versions == nullptr || query.version_id == 0) {
+    return VersionState::absent;
+  }
+  return std::max(versions->prepare_version(query.version_id),
+                  query.base_version_id != 0 ? versions->prepare_version(query.base_version_id)
+                                             : VersionState::stored);
+}
+
+bool ReadPath::execute_query(IoRequest& request) {
+  const VersionQuery& query = request.query;
+  const bool is_report = request.operation == IoOperation::report_ranges;
+  const VersionState state = prepare_versions(request);
+  if (state == VersionState::pending || !reader_->can_start_request()) {
+    return false;
+  }
+  IoRequest::Progress& progress = request.progress;
+  if (state == VersionState::absent) {
+    request.status = IoStatus::no_such_version;
+  } else {
+    progress.drive_command_count =
+        is_report
+            ? report_ranges(request)
+            : reader_->read_version(query.version_id, request.offset_bytes,
+                                    {request.data, request.length_bytes}, to_drive_tag(request));
+  }
+  progress.has_drive_command = progress.drive_command_count > 0;
+  progress.issued_bytes = static_cast<uint32_t>(request.length_bytes);
+  return true;
+}
+
+// The store and the log are examined in one callback, so destage cannot move a block between them.
+uint32_t ReadPath::report_ranges(IoRequest& request) {
+  const uint64_t first_page_index = request.offset_bytes / page_bytes;
+  RangeReport& report = RangeReport::create_in(request.data);
+  const uint32_t command_count =
+      reader_->find_ranges(request.query, first_page_index, report, to_drive_tag(request));
+  if (command_count == 0 && !reads_snapshot(request)) {
+    apply_cached_ranges(log_, first_page_index, report);
+  }
+  return command_count;
 }
 
 bool ReadPath::gather_page(IoRequest& request, Run& run) {
@@ -157,6 +211,10 @@ bool ReadPath::confirm_epoch(IoRequest& request) {
 }
 
 void ReadPath::finish_read(IoRequest& request) {
+  // A merge may have dropped a deleted version's entries while the lookup waited.
+  if (reads_snapshot(request) && prepare_versions(request) == VersionState::absent) {
+    request.status = IoStatus::no_such_version;
+  }
   if (std::erase(raced_, &request) > 0 && request.status == IoStatus::ok) {
     request.progress.issued_bytes = 0;
     request.progress.has_drive_command = false;

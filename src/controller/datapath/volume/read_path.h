@@ -47,6 +47,10 @@ class ReadPath : private DriveCompletionHandler, private StoreReadHandler {
 
   void continue_read(IoRequest& request);
   bool gather_sectors(IoRequest& request);
+  // These three are for an operation that has a VersionQuery.
+  VersionState prepare_versions(const IoRequest& request);
+  bool execute_query(IoRequest& request);
+  uint32_t report_ranges(IoRequest& request);
   bool gather_page(IoRequest& request, Run& run);
   void read_from_drives(IoRequest& request, const Run& run);
   bool confirm_epoch(IoRequest& request);
@@ -57,6 +61,7 @@ class ReadPath : private DriveCompletionHandler, private StoreReadHandler {
 
   ShardContext& shard_;
   VolumeLog& log_;
+  BackingStore& store_;
   const VolumeAssignment& assignment_;
   const RequestList& blocking_writes_;
   Callback<void()> on_progress_;

@@ -8,6 +8,16 @@ namespace {
 
 constexpr Duration quarantine_duration = 10min;
 
+bool is_within_volume(const IoRequest& request, uint64_t size_bytes) {
+  if (request.operation == IoOperation::report_ranges) {
+    return request.offset_bytes < request.query.end_offset_bytes &&
+           request.query.end_offset_bytes <= size_bytes;
+  }
+  return is_reservation_operation(request.operation) ||
+         (request.offset_bytes <= size_bytes &&
+          request.length_bytes <= size_bytes - request.offset_bytes);
+}
+
 }  // namespace
 
 Volume::Volume(ShardContext& shard, ShardStorage& shard_storage, const VolumeAssignment& assignment,
@@ -149,11 +159,7 @@ void Volume::abandon_requests(IoStatus status) {
 }
 
 void Volume::enqueue_request(IoRequest& request) {
-  const uint64_t size_bytes = assignment_.target.size_bytes;
-  const bool has_range = !is_reservation_operation(request.operation);
-  if ((request.offset_bytes > size_bytes ||
-       request.length_bytes > size_bytes - request.offset_bytes) &&
-      has_range) {
+  if (!is_within_volume(request, assignment_.target.size_bytes)) {
     complete_request(request, IoStatus::out_of_range);
   } else if (owner_ != nullptr && assignment_.policy.revocations.is_revoked(request)) {
     complete_request(request, IoStatus::revoked);

@@ -80,7 +80,7 @@ void VolumeOwner::apply_mode() {
       std::exchange(barrier_generation_, generation) != generation) {
     barrier_lsn_ = log_.get_last_lsn();
   }
-  if (assignment_.policy.reservations.type != ReservationType::none) {
+  if (assignment_.policy.reservations.is_reserved()) {
     get_shared_access();
   }
   if (assignment_.record.has_journal() || assignment_.should_journal) {
@@ -118,6 +118,11 @@ bool VolumeOwner::can_add_records() const {
 }
 
 void VolumeOwner::start_read(IoRequest& request) {
+  if (reads_snapshot(request)) {
+    request.progress.awaited_sequence = 0;
+    reads_.start_read(request);
+    return;
+  }
   const TimePoint now = shard_.reactor.get_time();
   if (shard_.read_guard.is_excluded(request, now)) {
     complete_request(request, IoStatus::aborted);
@@ -129,7 +134,7 @@ void VolumeOwner::start_read(IoRequest& request) {
   } else if (!needs_shared_access(request) || get_shared_access().check_read(request)) {
     Lsn& awaited_lsn = request.progress.awaited_sequence = 0;
     for (const ReadBarrier& barrier : read_barriers_) {
-      if (barrier.start_offset < request.offset_bytes + request.length_bytes &&
+      if (barrier.start_offset < get_end_offset(request) &&
           request.offset_bytes < barrier.end_offset) {
         awaited_lsn = std::max(awaited_lsn, barrier.lsn);
       }

@@ -84,7 +84,8 @@ class VolumeOwner {
   }
   bool is_partner_attached() const { return sender_ && sender_->get_link() != nullptr; }
   bool needs_shared_access(const IoRequest& request) const {
-    return shared_access_ != nullptr || request.operation > IoOperation::zero;
+    return shared_access_ != nullptr ||
+           (request.operation > IoOperation::zero && !uses_version_query(request.operation));
   }
   SharedAccess& get_shared_access();
   IoStatus check_origin(IoRequest& request, TimePoint now) const;

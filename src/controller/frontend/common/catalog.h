@@ -93,6 +93,7 @@ struct Catalog {
   bool is_mirror_link_down = false;
   // Meanwhile, how long an iSCSI login may wait for that takeover.
   Duration login_hold_duration{};
+  bool is_space_low = false;  // The pool is past the threshold of its warning.
   uint32_t format_level = format_levels.max;
   // These three are empty if the format level lacks iSCSI. The keys are port indexes.
   std::string iqn;

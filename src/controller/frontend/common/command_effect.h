@@ -10,8 +10,7 @@ namespace dyad {
 // Returns whether executing `request` can change data, a registration or a reservation.
 inline bool can_change_state(const IoRequest& request) {
   if (request.operation != IoOperation::change_reservations) {
-    return request.operation != IoOperation::read &&
-           request.operation != IoOperation::report_reservations;
+    return !is_read_operation(request.operation);
   }
   Bytes input(request.data, request.length_bytes);
   const ReservationAction action = take_struct<ReservationCommand>(input).value().action;

@@ -24,7 +24,12 @@ enum class IoOperation : uint8_t {
   change_reservations,
   // Fills `data` for decode_host_reservations. The range is 0 to max_encoded_reservations_bytes.
   report_reservations,
-  max = report_reservations,
+  // The rest need format level 4, and use IoRequest::query.
+  // As `read`, but of a snapshot of the volume. Host reservations do not apply.
+  read_version,
+  // Fills `data` with a RangeReport from offset_bytes on. length_bytes is range_report_bytes.
+  report_ranges,
+  max = report_ranges,
 };
 
 enum class IoStatus : uint8_t {
@@ -49,7 +54,8 @@ enum class IoStatus : uint8_t {
   revoked,
   // At format level 4: the pool has no space for the write. A part of it may have taken effect.
   no_space,
-  max = no_space,
+  no_such_version,  // The snapshot of IoRequest::query has been deleted.
+  max = no_such_version,
 };
 
 // Returns whether the command fails with this status, whatever effect it has had.
@@ -78,6 +84,14 @@ struct LivenessChallenge {
   ClockStamp stamp;
 };
 
+// It is also the payload of a forwarded request.
+struct VersionQuery {
+  uint32_t version_id = 0;  // Of a snapshot. In a report, 0 stands for the volume itself.
+  // A report lists the changes since this snapshot, or with 0 the mapped ranges.
+  uint32_t base_version_id = 0;
+  uint64_t end_offset_bytes = 0;  // A report ends here at the latest.
+};
+
 // A request with this value is never revoked.
 constexpr uint64_t unknown_access_generation = UINT64_MAX;
 
@@ -89,6 +103,7 @@ struct IoRequest : Job {
   uint64_t offset_bytes = 0;  // A multiple of sector_bytes.
   uint64_t length_bytes = 0;  // A positive multiple of sector_bytes.
   std::byte* data = nullptr;  // length_bytes to write or to fill. Unused by `zero`.
+  VersionQuery query;
 
   HostId host_id = 0;
   uint64_t initiator_port_id = 0;  // See InitiatorId.
@@ -98,8 +113,6 @@ struct IoRequest : Job {
   uint64_t access_generation = unknown_access_generation;
   // The association's keep-alive deadline, or TimePoint::min() once it has ended.
   const std::atomic<TimePoint>* deadline = nullptr;
-  // If false, only RepeatedWriteGuard challenges it, and the answer is a retry by its host.
-  bool can_prove_liveness = false;
   LivenessProof proof;
 
   // The reactor that submits the request. on_complete runs there, never inside submit.
@@ -110,6 +123,8 @@ struct IoRequest : Job {
   TimePoint start_time;
   // How long the command had waited for memory and data by then. It shortens the hold.
   Duration transfer_wait{};
+  // If false, only RepeatedWriteGuard challenges it, and the answer is a retry by its host.
+  bool can_prove_liveness = false;
   // The host's I/O timeout is long, and it may not retry without limit.
   bool allows_long_hold = false;
   // If the mirror session ends while it is forwarded, it waits until its outcome is known.
@@ -158,7 +173,15 @@ struct IoRequest : Job {
 };
 
 constexpr bool is_reservation_operation(IoOperation operation) {
-  return operation >= IoOperation::change_reservations;
+  return operation == IoOperation::change_reservations ||
+         operation == IoOperation::report_reservations;
+}
+constexpr bool uses_version_query(IoOperation operation) {
+  return operation >= IoOperation::read_version;
+}
+// Returns whether the operation fills IoRequest::data, and changes nothing.
+constexpr bool is_read_operation(IoOperation operation) {
+  return operation == IoOperation::read || operation >= IoOperation::report_reservations;
 }
 
 // Return how many bytes of IoRequest::data an operation takes, and how many it fills.
@@ -169,9 +192,7 @@ constexpr uint64_t get_input_bytes(IoOperation operation, uint64_t length_bytes)
   return operation == IoOperation::compare_and_write ? 2 * length_bytes : 0;
 }
 constexpr uint64_t get_output_bytes(IoOperation operation, uint64_t length_bytes) {
-  return operation == IoOperation::read || operation == IoOperation::report_reservations
-             ? length_bytes
-             : 0;
+  return is_read_operation(operation) ? length_bytes : 0;
 }
 
 class VolumeService {

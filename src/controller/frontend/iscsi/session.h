@@ -26,6 +26,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
 
   // Adopts the catalog of the WorkerContext.
   void update_catalog();
+  void continue_logout();  // See Router::release_units.
 
  private:
   using Phase = Task::Phase;
@@ -123,6 +124,7 @@ class Session final : public Connection, private scsi::Nexus::Transport {
   std::array<TaskList, 6> tasks_;  // By phase, oldest first.
   size_t task_count_ = 0;
   size_t aborted_task_count_ = 0;
+  bool awaits_unit_release_ = false;
   std::vector<ResponseHeader> deferred_responses_;  // They wait for the aborted tasks.
 
   std::unique_ptr<DeferredCall> on_memory_granted_;

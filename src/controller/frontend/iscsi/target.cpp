@@ -8,6 +8,7 @@
 #include "common/base/log.h"
 #include "controller/frontend/common/worker_group.h"
 #include "controller/frontend/iscsi/partner_probe.h"
+#include "controller/frontend/iscsi/unit_releaser.h"
 #include "controller/frontend/iscsi/worker.h"
 #include "controller/frontend/scsi/reservations.h"
 
@@ -31,6 +32,7 @@ class Target final : public FrontEnd, private Router {
                       Callback<void()> on_applied) override {
     catalog_ = std::move(catalog);
     partner_probe_.update_catalog(catalog_);
+    unit_releaser_.update_catalog(catalog_);
     endpoints_ = list_endpoints();
     for (const auto& [id, session] : sessions_) {
       if (!is_authorized(session->login, session->port_index)) {
@@ -346,8 +348,22 @@ class Target final : public FrontEnd, private Router {
     workers_.post_to_worker(session.placement->get_worker_index(),
                             [this, id = session.id](Worker& worker) {
                               worker.destroy_session(id);
-                              options_.control_reactor->post([this, id] { sessions_.erase(id); });
+                              options_.control_reactor->post([this, id] { erase_session(id); });
                             });
+  }
+
+  void release_units(const SessionState& session) override {
+    options_.control_reactor->post([this, id = session.id,
+                                    worker_index = session.placement->get_worker_index()] {
+      unit_releaser_.release_lost_units([this, id, worker_index] {
+        workers_.post_to_worker(worker_index, [id](Worker& worker) { worker.continue_logout(id); });
+      });
+    });
+  }
+
+  void erase_session(AssociationId id) {
+    sessions_.erase(id);
+    unit_releaser_.release_lost_units();
   }
 
   void move_session(size_t worker_index, std::unique_ptr<MovedSession> moved) override {
@@ -364,7 +380,7 @@ class Target final : public FrontEnd, private Router {
   // From here, the session follows every catalog that its former worker had, and precedes its end.
   void resume_session(size_t worker_index, std::unique_ptr<MovedSession> moved) {
     if (moved->state->deadline.has_ended()) {
-      sessions_.erase(moved->state->id);
+      erase_session(moved->state->id);
       return;
     }
     moved->state->placement->record_move(worker_index);
@@ -388,6 +404,11 @@ class Target final : public FrontEnd, private Router {
       options_.control_reactor->create_timer([this] { release_held_logins(); });
   PartnerProbe partner_probe_{*options_.control_reactor, get_partner(options_.slot),
                               [this] { distribute_catalog(nullptr); }};
+  UnitReleaser unit_releaser_{options_, [this](AssociationId id) {
+                                const auto session = sessions_.find(id);
+                                return session != sessions_.end() &&
+                                       !session->second->deadline.has_ended();
+                              }};
   bool is_listening_ = false;
 };
 

@@ -122,11 +122,24 @@ void Session::handle_logout(const RequestHeader& header) {
   abort_tasks([](const Task&) { return true; });
   nexus_.stop();
   deferred_responses_.push_back(response);
+  const auto is_reserved_here = [this](const CatalogVolume* volume) {
+    const std::optional<UnitReservation>& reservation = volume->reservations.unit_reservation;
+    return reservation && reservation->association_id == state_->id;
+  };
+  if (std::ranges::any_of(nexus_.get_units().get_view().list_volumes(), is_reserved_here)) {
+    awaits_unit_release_ = true;
+    context_.router.release_units(*state_);
+  }
+  send_deferred_responses();
+}
+
+void Session::continue_logout() {
+  awaits_unit_release_ = false;
   send_deferred_responses();
 }
 
 void Session::send_deferred_responses() {
-  if (aborted_task_count_ > 0 || !is_open()) {
+  if (aborted_task_count_ > 0 || awaits_unit_release_ || !is_open()) {
     return;
   }
   for (const ResponseHeader& response : deferred_responses_) {

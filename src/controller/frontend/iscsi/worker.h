@@ -37,6 +37,11 @@ class Worker {
       session->second.close();
     }
   }
+  void continue_logout(AssociationId id) {
+    if (const auto session = sessions_.find(id); session != sessions_.end()) {
+      session->second.continue_logout();
+    }
+  }
   void destroy_session(AssociationId id) { sessions_.erase(id); }
 
  private:

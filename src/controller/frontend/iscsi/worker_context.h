@@ -106,6 +106,8 @@ class Router {
 
   virtual void route_login(size_t worker_index, std::unique_ptr<SessionRequest> request) = 0;
   virtual void destroy_handshake(size_t worker_index, uint64_t handshake_id) = 0;
+  // Releases the SCSI RESERVEs of a session that has ended, and then continues its logout.
+  virtual void release_units(const SessionState& session) = 0;
   // Both destroy the Session, which must have no task.
   virtual void destroy_session(const SessionState& session) = 0;
   virtual void move_session(size_t worker_index, std::unique_ptr<MovedSession> moved) = 0;

@@ -91,7 +91,8 @@ IdentifyNamespace describe_common_capabilities(const Catalog& catalog) {
   return data;
 }
 
-IdentifyNamespace describe_namespace(const CatalogVolume& volume, const HostView& view) {
+IdentifyNamespace describe_namespace(const CatalogVolume& volume, const HostView& view,
+                                     const HostSpaceReport& usage) {
   IdentifyNamespace data = describe_common_capabilities(view.get_catalog());
   data.nsze = data.ncap = volume.size_bytes / volume.block_bytes;
   data.nuse = volume.path_state == PathState::inaccessible ? 0 : data.nsze;
@@ -102,6 +103,10 @@ IdentifyNamespace describe_namespace(const CatalogVolume& volume, const HostView
     // THINP and NSABP. Linux takes the physical block size from the atomic write unit.
     data.nsfeat |= 0b11;
     data.nawun = data.nawupf = data.nabsn = data.nabspf = data.npwg;
+    if (const auto entry = usage.mapped_bytes_by_volume.find(volume.id);
+        entry != usage.mapped_bytes_by_volume.end()) {
+      data.nuse = std::min(data.nuse, entry->second / volume.block_bytes);
+    }
   }
   data.nsattr = view.is_write_protected(volume) ? 1 : 0;
   data.anagrpid = volume.nsid;
@@ -110,7 +115,8 @@ IdentifyNamespace describe_namespace(const CatalogVolume& volume, const HostView
   return data;
 }
 
-Reply identify_namespace(uint32_t nsid, const HostView& view, MutableBytes buffer) {
+Reply identify_namespace(uint32_t nsid, const HostView& view, const HostSpaceReport& usage,
+                         MutableBytes buffer) {
   if (nsid == broadcast_nsid) {
     return reply_with_data(view_struct(describe_common_capabilities(view.get_catalog())), buffer);
   }
@@ -120,7 +126,7 @@ Reply identify_namespace(uint32_t nsid, const HostView& view, MutableBytes buffe
   const CatalogVolume* volume = view.find_volume(nsid);
   return volume == nullptr
              ? reply_with_data({}, buffer)
-             : reply_with_data(view_struct(describe_namespace(*volume, view)), buffer);
+             : reply_with_data(view_struct(describe_namespace(*volume, view, usage)), buffer);
 }
 
 Reply list_namespaces_after(uint32_t nsid, const HostView& view, MutableBytes buffer) {
@@ -170,7 +176,8 @@ Reply execute_identify(const Command& command, const FrontEndOptions& options,
       return reply_with_data(
           view_struct(describe_controller(options, association, view.get_catalog())), buffer);
     case IdentifyCns::namespace_data:
-      return identify_namespace(command.nsid, view, buffer);
+      return identify_namespace(command.nsid, view, *options.catalog_source->get_space_report(),
+                                buffer);
     case IdentifyCns::active_namespaces:
       return list_namespaces_after(command.nsid, view, buffer);
     case IdentifyCns::namespace_descriptors:

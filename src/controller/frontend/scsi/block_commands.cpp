@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/zero_check.h"
 #include "controller/frontend/common/discard_batch.h"
 
 namespace dyad::scsi {
@@ -152,7 +153,7 @@ void select_next_unmap_range(Task& task) {
 // Unmapped blocks read as zeros, so a block of zeros unmaps, and any other is written.
 IoOperation prepare_write_same(Task& task) {
   const Bytes block = get_data_out(task);
-  if (std::ranges::all_of(block, [](std::byte value) { return value == std::byte{0}; })) {
+  if (is_all_zeros(block)) {
     return IoOperation::zero;
   }
   for (size_t offset = 0; offset < task.scratch.size(); offset += block.size()) {

@@ -1,5 +1,7 @@
 #include "controller/frontend/scsi/command.h"
 
+#include "common/format/features.h"
+
 namespace dyad::scsi {
 namespace {
 
@@ -32,6 +34,8 @@ constexpr auto formats = std::to_array<CommandFormat>({
     {read, {0x08, 0x1F, all, all, all}},
     {write, {0x0A, 0x1F, all, all, all}},
     {inquiry, {0x12, 0x01, all, all, all}},
+    {reserve_unit, {0x16}},
+    {release_unit, {0x17}},
     {mode_sense, {0x1A, 0x08, all, all, all}},
     {start_stop_unit, {0x1B, 0x01, 0, 0, 0x01}},
     {read_capacity, {0x25}},
@@ -43,6 +47,9 @@ constexpr auto formats = std::to_array<CommandFormat>({
     {synchronize_cache, make_usage_10(0x35, 0x02)},
     {write_same, make_usage_10(0x41, 0x08)},
     {unmap, {0x42, 0, 0, 0, 0, 0, 0, all, all}},
+    {log_sense, {0x4D, 0, all, all, 0, all, all, all, all}},
+    {reserve_unit, {0x56}},
+    {release_unit, {0x57}},
     {mode_sense, {0x5A, 0x18, all, all, 0, 0, 0, all, all}},
     make_reserve_in(0),
     make_reserve_in(1),
@@ -55,6 +62,9 @@ constexpr auto formats = std::to_array<CommandFormat>({
     make_reserve_out(4),
     make_reserve_out(5),
     make_reserve_out(6),
+    {extended_copy, {0x83, 0x00, 0, 0, 0, 0, 0, 0, 0, 0, all, all, all, all}, true},
+    {receive_copy_results, {0x84, 0x00, all, 0, 0, 0, 0, 0, 0, 0, all, all, all, all}, true},
+    {receive_copy_results, {0x84, 0x03, 0, 0, 0, 0, 0, 0, 0, 0, all, all, all, all}, true},
     {read, make_usage_16(0x88, 0x18)},
     {compare_and_write, {0x89, 0x18, all, all, all, all, all, all, all, all, 0, 0, 0, all}},
     {write, make_usage_16(0x8A, 0x18)},
@@ -64,6 +74,7 @@ constexpr auto formats = std::to_array<CommandFormat>({
     {synchronize_cache, make_usage_16(0x91, 0x02)},
     {write_same, make_usage_16(0x93, 0x09)},
     {read_capacity, {0x9E, 0x10, 0, 0, 0, 0, 0, 0, 0, 0, all, all, all, all}, true},
+    {get_lba_status, make_usage_16(0x9E, 0x12), true},
     {report_luns, {0xA0, 0, all, 0, 0, 0, all, all, all, all}},
     {report_port_groups, {0xA3, 0x0A, 0, 0, 0, 0, all, all, all, all}, true},
     {report_opcodes, {0xA3, 0x0C, 0x87, all, all, all, all, all, all, all}, true},
@@ -116,6 +127,13 @@ constexpr int first_level_shift = 48;
 
 }  // namespace
 
+bool is_command_available(CommandType type, uint32_t format_level) {
+  if (type == reserve_unit || type == release_unit) {
+    return has_feature(format_level, Feature::unit_reservations);
+  }
+  return (type != get_lba_status && type != log_sense) || has_feature(format_level, Feature::store);
+}
+
 std::span<const CommandFormat> list_command_formats() { return formats; }
 
 size_t get_cdb_bytes(uint8_t opcode) {
@@ -123,16 +141,17 @@ size_t get_cdb_bytes(uint8_t opcode) {
   return bytes_by_group[opcode >> 5];
 }
 
-Outcome decode_command(Command& command) {
+Outcome decode_command(Command& command, uint32_t format_level) {
   constexpr uint8_t naca_and_link_bits = 0x05;
   const Cdb& cdb = command.cdb;
   size_t index = first_index_by_opcode[cdb[0]];
-  if (index == formats.size()) {
+  if (index == formats.size() || !is_command_available(formats[index].type, format_level)) {
     return outcomes::invalid_opcode;
   }
   for (; index < formats.size() && formats[index].get_opcode() == cdb[0]; ++index) {
     const CommandFormat& format = formats[index];
-    if (!format.has_service_action || format.get_service_action() == (cdb[1] & 0x1F)) {
+    if (!format.has_service_action || (format.get_service_action() == (cdb[1] & 0x1F) &&
+                                       is_command_available(format.type, format_level))) {
       command.type = format.type;
       decode_fields(command);
       const uint8_t control = cdb[get_cdb_bytes(cdb[0]) - 1];

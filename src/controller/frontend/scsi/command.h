@@ -24,12 +24,18 @@ enum class CommandType : uint8_t {
   read_capacity,
   report_port_groups,
   report_opcodes,
+  log_sense,
+  receive_copy_results,
   reserve_in,
   reserve_out,
+  reserve_unit,  // RESERVE and RELEASE.
+  release_unit,
   reset,  // The task management function LOGICAL UNIT RESET or TARGET WARM RESET.
   // The rest need an active path.
   test_unit_ready,
   start_stop_unit,
+  get_lba_status,
+  extended_copy,
   // The rest address blocks.
   prefetch,
   synchronize_cache,
@@ -42,15 +48,21 @@ enum class CommandType : uint8_t {
 };
 
 constexpr bool needs_logical_unit(CommandType type) { return type > CommandType::request_sense; }
-constexpr bool returns_parameter_data(CommandType type) { return type <= CommandType::reserve_in; }
+constexpr bool returns_parameter_data(CommandType type) {
+  return type <= CommandType::reserve_in || type == CommandType::get_lba_status;
+}
 constexpr bool reports_configuration(CommandType type) {
   return type <= CommandType::read_capacity;
+}
+constexpr bool changes_reservations(CommandType type) {
+  return type >= CommandType::reserve_out && type <= CommandType::release_unit;
 }
 constexpr bool is_fencing_command(CommandType type) {
   return type >= CommandType::reserve_in && type <= CommandType::reset;
 }
 constexpr bool is_subject_to_limits(CommandType type) {
-  return type >= CommandType::read && type <= CommandType::write_same;
+  return (type >= CommandType::read && type <= CommandType::write_same) ||
+         type == CommandType::extended_copy;
 }
 constexpr bool needs_active_path(CommandType type) { return type >= CommandType::test_unit_ready; }
 constexpr bool addresses_blocks(CommandType type) { return type >= CommandType::prefetch; }
@@ -76,10 +88,11 @@ struct Command {
   uint64_t first_block = 0;
 };
 
+bool is_command_available(CommandType type, uint32_t format_level);
 std::span<const CommandFormat> list_command_formats();
 size_t get_cdb_bytes(uint8_t opcode);
 
-Outcome decode_command(Command& command);
+Outcome decode_command(Command& command, uint32_t format_level);
 
 // Returns a value above every LUN for an address method other than peripheral or flat.
 uint32_t decode_lun(uint64_t field);

@@ -6,13 +6,18 @@
 namespace dyad::scsi {
 namespace {
 
+// NAA 6 with the locally administered company ID 02-44-59, and 96 bits of the UUID.
+constexpr uint32_t naa_designator_header = 0x01'03'00'10;
+constexpr uint32_t naa_prefix = 0x6'024459'0;
+constexpr size_t naa_uuid_bytes = 12;
+
 void add_standard_data(const ReportContext& context, ParameterData& data) {
   data.add_field<1>(context.volume != nullptr ? 0x00 : 0x7F);  // A disk, or no logical unit.
   data.add_field<1>(0);
   data.add_field<1>(0x06);  // SPC-4.
   data.add_field<1>(0x12);  // HISUP, and response data format 2.
   data.add_field<1>(0);
-  data.add_field<1>(0x10);  // TPGS: implicit only, so that hosts cannot move a volume.
+  data.add_field<1>(0x18);  // TPGS: implicit only, so that hosts cannot move a volume. 3PC.
   data.add_field<1>(0x10);  // MULTIP.
   data.add_field<1>(0x02);  // CMDQUE.
   const std::string_view version = context.options.firmware_version;
@@ -42,10 +47,9 @@ void add_name_designator(ParameterData& data, uint32_t header, std::string_view 
 
 // A designator's header has the protocol and code set, the association and type, and the length.
 void add_identification(const ReportContext& context, ParameterData& data) {
-  // NAA 6 with the locally administered company ID 02-44-59, and 96 bits of the UUID.
-  data.add_field<4>(0x01'03'00'10);
-  data.add_field<4>(0x6'024459'0);
-  data.add_bytes(view_struct(context.volume->uuid).first(12));
+  data.add_field<4>(naa_designator_header);
+  data.add_field<4>(naa_prefix);
+  data.add_bytes(view_struct(context.volume->uuid).first(naa_uuid_bytes));
   data.add_field<4>(0x51'94'00'04);
   data.add_field<4>(context.relative_port_id);
   data.add_field<4>(0x51'95'00'04);
@@ -83,10 +87,12 @@ void add_characteristics(const ReportContext& /*context*/, ParameterData& data) 
 }
 
 void add_provisioning(const ReportContext& context, ParameterData& data) {
-  data.add_field<1>(0);
+  const CatalogVolume& volume = *context.volume;
+  data.add_field<1>(volume.is_thin ? std::countr_zero(threshold_set_bytes / volume.block_bytes)
+                                   : 0);
   data.add_field<1>(0xE4);  // LBPU, LBPWS, LBPWS10 and LBPRZ.
   // Thin, or resource provisioned: every block has its extent on the drives.
-  data.add_field<1>(context.volume->is_thin ? 0x02 : 0x01);
+  data.add_field<1>(volume.is_thin ? 0x02 : 0x01);
   data.add_field<1>(0);
 }
 
@@ -114,6 +120,14 @@ void add_supported_pages(const ReportContext& /*context*/, ParameterData& data) 
 }
 
 }  // namespace
+
+bool is_volume_designator(const CatalogVolume& volume, Bytes designator) {
+  // Hosts may set the protocol identifier and PIV, which are reserved in EXTENDED COPY.
+  return (load_field<4>(designator, 0) & 0x0F'3F'00'FF) == naa_designator_header &&
+         load_field<4>(designator, 4) == naa_prefix &&
+         std::ranges::equal(designator.subspan(8, naa_uuid_bytes),
+                            view_struct(volume.uuid).first(naa_uuid_bytes));
+}
 
 Outcome report_inquiry_data(const ReportContext& context, ParameterData& data) {
   const uint8_t flags = context.cdb[1];

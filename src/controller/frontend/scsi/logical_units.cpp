@@ -13,7 +13,8 @@ constexpr std::array unit_attentions{
     outcomes::power_on_or_reset,      outcomes::logical_unit_reset,
     outcomes::access_state_changed,   outcomes::registrations_preempted,
     outcomes::reservations_preempted, outcomes::reservations_released,
-    outcomes::capacity_changed,       outcomes::mode_parameters_changed};
+    outcomes::capacity_changed,       outcomes::mode_parameters_changed,
+    outcomes::soft_threshold_reached};
 
 Outcome to_attention(ReservationEvent event) {
   if (event == ReservationEvent::registration_preempted) {
@@ -92,6 +93,10 @@ LogicalUnits::Changes LogicalUnits::update_catalog(std::shared_ptr<const Catalog
     compare_volumes(lun, *before, *after);
     if (old_view.is_write_protected(*before) != view_.is_write_protected(*after)) {
       raise_attention(lun, outcomes::mode_parameters_changed);
+    }
+    if (after->is_thin && view_.get_catalog().is_space_low &&
+        !old_view.get_catalog().is_space_low) {
+      raise_attention(lun, outcomes::soft_threshold_reached);
     }
     const AccessState old_state =
         compute_access_state(old_view.get_catalog(), initiator_.host_id, *before);

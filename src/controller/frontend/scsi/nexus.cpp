@@ -5,7 +5,9 @@
 
 #include "common/base/check.h"
 #include "controller/frontend/common/discard_batch.h"
+#include "controller/frontend/common/range_report.h"
 #include "controller/frontend/scsi/block_commands.h"
+#include "controller/frontend/scsi/lba_status.h"
 #include "controller/frontend/scsi/reports.h"
 #include "controller/frontend/scsi/reservations.h"
 
@@ -26,7 +28,7 @@ constexpr Outcome aborted_command = outcomes::make_sense(0xB, 0x0000);
 constexpr uint32_t max_non_idempotent_request_count = 8;
 
 bool is_idempotent(CommandType type) {
-  return type != CommandType::compare_and_write && type != CommandType::reserve_out;
+  return type != CommandType::compare_and_write && !changes_reservations(type);
 }
 
 // Returns the access that a reservation must allow, for a command that reaches no block.
@@ -66,6 +68,8 @@ Outcome plan_parameters(Task& task) {
   }
   if (command.type == CommandType::reserve_in) {
     task.plan.scratch_bytes = max_encoded_reservations_bytes;
+  } else if (command.type == CommandType::get_lba_status) {
+    task.plan.scratch_bytes = range_report_bytes;
   } else if (command.type == CommandType::reserve_out) {
     if (command.length != reserve_out_parameter_bytes || task.offered_bytes < command.length) {
       return outcomes::parameter_list_length_error;
@@ -136,9 +140,18 @@ Outcome Nexus::prepare_task(Task& task) {
   return outcome.is_good() || try_defer_rejection(task, outcome) ? outcomes::good : outcome;
 }
 
+void Nexus::complete_task(Task& task, const Outcome& outcome) {
+  if (task.command.type == CommandType::extended_copy) {
+    state_.copy_results.record_copy(task, outcome);
+    task.copy.reset();
+  }
+  transport_.complete_task(task, outcome);
+}
+
 Outcome Nexus::plan_task(Task& task) {
   task.plan = {};
-  if (const Outcome outcome = decode_command(task.command); !outcome.is_good()) {
+  const uint32_t format_level = units_.get_view().get_catalog().format_level;
+  if (const Outcome outcome = decode_command(task.command, format_level); !outcome.is_good()) {
     return outcome;
   }
   const CommandType type = task.command.type;
@@ -157,7 +170,10 @@ Outcome Nexus::plan_task(Task& task) {
   if (changes_blocks(type) && units_.get_view().is_write_protected(*volume)) {
     return outcomes::write_protected;
   }
-  if (type == CommandType::reserve_out || get_access_check(type)) {
+  if (type == CommandType::extended_copy) {
+    return plan_extended_copy(task, options_.transfer_limit_bytes);
+  }
+  if (changes_reservations(type) || get_access_check(type)) {
     task.plan.scratch_bytes = sizeof(ReservationCommand);
   }
   return addresses_blocks(type) ? plan_block_command(task, *volume, options_.transfer_limit_bytes)
@@ -200,7 +216,7 @@ void Nexus::execute_task(Task& task) {
     completed.nexus->handle_volume_completion(completed);
   };
   if (task.plan.is_rejected || task.plan.is_target_reset ||
-      reports_configuration(task.command.type)) {
+      reports_configuration(task.command.type) || task.command.type == CommandType::extended_copy) {
     confirm_catalog(task);
   } else {
     complete_or_submit(task, start_task(task));
@@ -208,7 +224,8 @@ void Nexus::execute_task(Task& task) {
 }
 
 const CatalogVolume* Nexus::find_task_volume(const Task& task) const {
-  const CatalogVolume* volume = units_.find_volume(task.lun);
+  const CatalogVolume* volume =
+      units_.find_volume(task.copy != nullptr ? task.copy->request_lun : task.lun);
   return volume != nullptr && volume->id == task.volume_id ? volume : nullptr;
 }
 
@@ -266,12 +283,28 @@ std::optional<Outcome> Nexus::start_permitted_task(Task& task, const CatalogVolu
     const Outcome outcome = decode_reserve_out(task.command.cdb, task.buffer.get_bytes(), command);
     return outcome.is_good() ? set_up_reservation_request(task, command) : std::optional(outcome);
   }
+  if (changes_reservations(type)) {
+    const auto command = decode_unit_command(task.command, options_.boot_id, state_.id);
+    return command ? set_up_reservation_request(task, *command)
+                   : std::optional(outcomes::invalid_field_in_cdb);
+  }
+  if (type == CommandType::get_lba_status) {
+    return start_lba_status(task, *volume);
+  }
+  if (type == CommandType::extended_copy) {
+    const std::optional<Outcome> outcome = start_extended_copy(task, units_);
+    state_.copy_results.record_copy(task, outcome);
+    return outcome;
+  }
   return fill_data_in(task, volume);
 }
 
 std::optional<Outcome> Nexus::continue_task(Task& task) {
   if (addresses_blocks(task.command.type)) {
     return continue_block_command(task);
+  }
+  if (task.command.type == CommandType::extended_copy) {
+    return continue_extended_copy(task);
   }
   if (task.plan.is_target_reset) {
     return select_reset_unit(task, task.lun + 1) ? std::nullopt : std::optional(outcomes::good);
@@ -315,10 +348,17 @@ Outcome Nexus::build_parameter_data(const Task& task, const CatalogVolume* volum
       return execute_report_port_groups(context, data);
     case CommandType::report_opcodes:
       return execute_report_opcodes(context, data);
+    case CommandType::log_sense:
+      return report_log_page(context, data);
+    case CommandType::receive_copy_results:
+      return state_.copy_results.report_results(task, data);
+    case CommandType::get_lba_status:
+      report_lba_status(task, *volume, data);
+      return outcomes::good;
     case CommandType::reserve_in:
       if (const auto state = decode_host_reservations(task.scratch.get_bytes()); state.ok()) {
         report_reservations(context.cdb, *state, context.get_catalog(), data);
-        return outcomes::good;
+        return state->unit_reservation ? outcomes::reservation_conflict : outcomes::good;
       }
       return outcomes::busy;
     default:
@@ -328,7 +368,7 @@ Outcome Nexus::build_parameter_data(const Task& task, const CatalogVolume* volum
 
 void Nexus::complete_or_submit(Task& task, const std::optional<Outcome>& outcome) {
   if (outcome && (outcome->is_good() || !try_defer_rejection(task, *outcome))) {
-    transport_.complete_task(task, *outcome);
+    complete_task(task, *outcome);
   } else {
     task.first_submission_time = reactor_.get_time();
     submit_task(task);
@@ -349,7 +389,7 @@ bool Nexus::may_block_failover() const {
 
 void Nexus::submit_task(Task& task) {
   if (task.plan.is_aborted || state_.deadline.has_ended()) {
-    transport_.complete_task(task, outcomes::busy);
+    complete_task(task, outcomes::busy);
   } else if (task.plan.is_rejected) {
     confirm_catalog(task);
   } else if (find_task_volume(task) == nullptr) {
@@ -378,7 +418,7 @@ void Nexus::handle_volume_completion(Task& task) {
   task.plan.effect.record_completion(task);
   skip_written_prefix(task);
   if (task.plan.is_aborted || state_.deadline.has_ended()) {
-    transport_.complete_task(task, outcomes::busy);
+    complete_task(task, outcomes::busy);
   } else if (task.status == IoStatus::ok) {
     if (task.challenge.stamp.boot_id != 0) {
       proof_tracker_.request_proof(task.challenge);
@@ -391,11 +431,10 @@ void Nexus::handle_volume_completion(Task& task) {
   } else if (task.status == IoStatus::proof_required) {
     proof_tracker_.hold_write(task, reactor_.get_time() + ProofTracker::proof_timeout);
   } else if (task.status == IoStatus::media_error) {
-    transport_.complete_task(task, task.operation == IoOperation::read
-                                       ? outcomes::unrecovered_read_error
-                                       : outcomes::write_error);
+    complete_task(task, task.operation == IoOperation::read ? outcomes::unrecovered_read_error
+                                                            : outcomes::write_error);
   } else if (task.status == IoStatus::no_space) {
-    transport_.complete_task(task, outcomes::space_allocation_failed);
+    complete_task(task, outcomes::space_allocation_failed);
   } else if (const auto failure = translate_failure(task)) {
     refuse_task(task, *failure);
   } else {
@@ -410,8 +449,7 @@ void Nexus::handle_transient_failure(Task& task) {
                                  ? check_access_state(*volume)
                                  : outcomes::good;
   if (!task.plan.effect.allows_resubmission()) {
-    transport_.complete_task(task,
-                             is_idempotent(task.command.type) ? outcomes::busy : aborted_command);
+    complete_task(task, is_idempotent(task.command.type) ? outcomes::busy : aborted_command);
   } else if (!path_error.is_good()) {
     refuse_task(task, path_error);
   } else {
@@ -420,12 +458,14 @@ void Nexus::handle_transient_failure(Task& task) {
 }
 
 void Nexus::refuse_task(Task& task, const Outcome& refusal) {
-  if (task.plan.effect.may_have_changed_state()) {
-    transport_.complete_task(task, outcomes::busy);
+  if (task.command.type == CommandType::extended_copy) {
+    complete_task(task, translate_copy_refusal(task, refusal));
+  } else if (task.plan.effect.may_have_changed_state()) {
+    complete_task(task, outcomes::busy);
   } else if (try_defer_rejection(task, refusal)) {
     confirm_catalog(task);
   } else {
-    transport_.complete_task(task, refusal);
+    complete_task(task, refusal);
   }
 }
 
@@ -446,7 +486,7 @@ void Nexus::delay_task(Task& task) {
   } else if (task.command.type != CommandType::reset) {
     extend_hold(task, now);
   } else {
-    transport_.complete_task(task, outcomes::busy);
+    complete_task(task, outcomes::busy);
   }
 }
 
@@ -454,7 +494,7 @@ void Nexus::delay_task(Task& task) {
 // has died.
 void Nexus::extend_hold(Task& task, TimePoint now) {
   task.start_time = now;
-  if (task.operation == IoOperation::read || task.operation == IoOperation::report_reservations) {
+  if (is_read_operation(task.operation)) {
     submit_task(task);
     return;
   }

@@ -2,7 +2,8 @@
 //
 // Invariants:
 // - Each task that it executes gets exactly one complete_task, possibly inside the call.
-// - A task reaches only the volume that its LUN named on arrival, and only while it is mapped.
+// - A task reaches only the volume that its LUN named on arrival, or those that a copy names, and
+//   only while they are mapped.
 // - A size, or a failure for a LUN or an LBA, comes only from a catalog that was confirmed after
 //   the command arrived. Another path may already have reported a new volume or a new size.
 #pragma once
@@ -11,6 +12,7 @@
 #include "controller/frontend/common/catalog_confirmer.h"
 #include "controller/frontend/common/liveness.h"
 #include "controller/frontend/common/resubmission.h"
+#include "controller/frontend/scsi/extended_copy.h"
 #include "controller/frontend/scsi/logical_units.h"
 #include "controller/frontend/scsi/task.h"
 
@@ -36,6 +38,8 @@ struct NexusState {
   std::atomic<bool> uses_alua = false;
   // False once it uses ALUA and the partner is known to serve its host. The shards read it.
   std::atomic<bool> has_no_other_path = true;
+
+  CopyResults copy_results;  // Only the nexus uses it. It stays here while that moves.
 };
 
 class Nexus final : private ProofTracker::Handler {
@@ -83,9 +87,10 @@ class Nexus final : private ProofTracker::Handler {
   void on_proof_timeout() override { transport_.on_proof_timeout(); }
   void resubmit_write(IoRequest& request) override { submit_task(static_cast<Task&>(request)); }
   void reject_write(IoRequest& request) override {
-    transport_.complete_task(static_cast<Task&>(request), outcomes::busy);
+    complete_task(static_cast<Task&>(request), outcomes::busy);
   }
 
+  void complete_task(Task& task, const Outcome& outcome);
   Outcome plan_task(Task& task);
   const CatalogVolume* find_task_volume(const Task& task) const;
   // Moves a target reset to the first logical unit from `lun` on. Returns false if there is none.

@@ -17,12 +17,12 @@ bool Nexus::try_defer_rejection(Task& task, const Outcome& outcome) {
 void Nexus::confirm_catalog(Task& task) {
   confirmer_.confirm_catalog([this, &task](bool is_confirmed) {
     if (!is_confirmed) {
-      transport_.complete_task(task, outcomes::busy);
+      complete_task(task, outcomes::busy);
     } else if (!task.plan.is_rejected) {
       complete_or_submit(task, start_task(task));
     } else {
       const bool is_final = units_.get_geometry(task.lun) == task.rejection.geometry;
-      transport_.complete_task(task, is_final ? task.rejection.outcome : outcomes::busy);
+      complete_task(task, is_final ? task.rejection.outcome : outcomes::busy);
     }
   });
 }

@@ -50,6 +50,12 @@ constexpr Outcome invalid_reporting_options{StatusByte::check_condition, 0x5, 0x
 constexpr Outcome lun_not_supported = make_sense(0x5, 0x2500);
 constexpr Outcome invalid_field_in_parameter_list = make_sense(0x5, 0x2600);
 constexpr Outcome invalid_release = make_sense(0x5, 0x2604);
+constexpr Outcome too_many_copy_devices = make_sense(0x5, 0x2606);
+constexpr Outcome unsupported_copy_device_type = make_sense(0x5, 0x2607);
+constexpr Outcome too_many_copy_segments = make_sense(0x5, 0x2608);
+constexpr Outcome unsupported_copy_segment_type = make_sense(0x5, 0x2609);
+constexpr Outcome inexact_copy_segment = make_sense(0x5, 0x260A);
+constexpr Outcome inline_data_length_exceeded = make_sense(0x5, 0x260B);
 constexpr Outcome saving_not_supported = make_sense(0x5, 0x3900);
 constexpr Outcome insufficient_registration_resources = make_sense(0x5, 0x5504);
 // DATA PROTECT
@@ -64,7 +70,11 @@ constexpr Outcome reservations_released = make_sense(0x6, 0x2A04);
 constexpr Outcome registrations_preempted = make_sense(0x6, 0x2A05);
 constexpr Outcome access_state_changed = make_sense(0x6, 0x2A06);
 constexpr Outcome capacity_changed = make_sense(0x6, 0x2A09);
+constexpr Outcome soft_threshold_reached = make_sense(0x6, 0x3807);
 constexpr Outcome luns_changed = make_sense(0x6, 0x3F0E);
+// COPY ABORTED
+constexpr Outcome copy_aborted = make_sense(0xA, 0x0000);
+constexpr Outcome copy_device_not_reachable = make_sense(0xA, 0x0D02);
 // ABORTED COMMAND
 constexpr Outcome protocol_crc_error = make_sense(0xB, 0x4705);
 // MISCOMPARE

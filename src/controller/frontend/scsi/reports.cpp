@@ -11,9 +11,12 @@ void add_timeouts_descriptor(ParameterData& data) {
   data.add_zeros(10);
 }
 
-void add_all_opcodes(bool has_timeouts, ParameterData& data) {
+void add_all_opcodes(uint32_t format_level, bool has_timeouts, ParameterData& data) {
   data.add_zeros(4);
   for (const CommandFormat& format : list_command_formats()) {
+    if (!is_command_available(format.type, format_level)) {
+      continue;
+    }
     data.add_field<1>(format.get_opcode());
     data.add_field<3>(format.get_service_action());
     data.add_field<2>((has_timeouts ? 2U : 0U) | (format.has_service_action ? 1U : 0U));
@@ -109,15 +112,16 @@ Outcome execute_report_opcodes(const ReportContext& context, ParameterData& data
   const Cdb& cdb = context.cdb;
   const auto selection = static_cast<Selection>(cdb[2] & 0x07);
   const bool has_timeouts = (cdb[2] & 0x80) != 0;
+  const uint32_t format_level = context.get_catalog().format_level;
   if (selection == Selection::all) {
-    add_all_opcodes(has_timeouts, data);
+    add_all_opcodes(format_level, has_timeouts, data);
     return outcomes::good;
   }
   if (selection > Selection::either) {
     return outcomes::invalid_reporting_options;
   }
   for (const CommandFormat& format : list_command_formats()) {
-    if (format.get_opcode() != cdb[3]) {
+    if (format.get_opcode() != cdb[3] || !is_command_available(format.type, format_level)) {
       continue;
     }
     if (selection == (format.has_service_action ? Selection::opcode : Selection::service_action)) {

@@ -24,6 +24,12 @@ Outcome report_capacity(const ReportContext& context, ParameterData& data);
 Outcome execute_report_luns(const ReportContext& context, ParameterData& data);
 Outcome execute_report_port_groups(const ReportContext& context, ParameterData& data);
 Outcome execute_report_opcodes(const ReportContext& context, ParameterData& data);
+Outcome report_log_page(const ReportContext& context, ParameterData& data);
+
+// LOG SENSE counts space in this unit.
+constexpr uint64_t threshold_set_bytes = mib;
+// `designator` begins with a designation descriptor of the Device Identification page.
+bool is_volume_designator(const CatalogVolume& volume, Bytes designator);
 
 // Appends `name` and from 1 to 4 zeros, so that their size is a multiple of 4.
 inline void add_scsi_name(ParameterData& data, std::string_view name) {

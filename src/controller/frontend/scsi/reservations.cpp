@@ -88,6 +88,19 @@ Outcome decode_reserve_out(const Cdb& cdb, Bytes parameters, ReservationCommand&
   return outcomes::good;
 }
 
+std::optional<ReservationCommand> decode_unit_command(const Command& command, BootId boot_id,
+                                                      AssociationId association_id) {
+  if ((command.cdb[1] & 0x1F) != 0) {
+    return std::nullopt;
+  }
+  return ReservationCommand{.action = command.type == CommandType::reserve_unit
+                                          ? ReservationAction::reserve_unit
+                                          : ReservationAction::release_unit,
+                            .protocol = HostProtocol::iscsi,
+                            .key = boot_id,
+                            .argument_key = association_id};
+}
+
 void report_reservations(const Cdb& cdb, const HostReservations& state, const Catalog& catalog,
                          ParameterData& data) {
   const auto report_type = static_cast<ReportType>(cdb[1] & 0x1F);

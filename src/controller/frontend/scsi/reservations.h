@@ -21,6 +21,10 @@ constexpr uint32_t get_relative_port_id(const InitiatorId& initiator) {
 // PERSISTENT RESERVE OUT. `parameters` has reserve_out_parameter_bytes.
 Outcome decode_reserve_out(const Cdb& cdb, Bytes parameters, ReservationCommand& command);
 
+// RESERVE or RELEASE. Returns nullopt for a third party or an extent.
+std::optional<ReservationCommand> decode_unit_command(const Command& command, BootId boot_id,
+                                                      AssociationId association_id);
+
 // PERSISTENT RESERVE IN.
 void report_reservations(const Cdb& cdb, const HostReservations& state, const Catalog& catalog,
                          ParameterData& data);

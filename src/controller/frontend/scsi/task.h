@@ -5,17 +5,29 @@
 #include "controller/frontend/common/host_view.h"
 #include "controller/frontend/common/io_request.h"
 #include "controller/frontend/scsi/command.h"
+#include "controller/frontend/scsi/copy_parameters.h"
 
 namespace dyad::scsi {
 
 class Nexus;
 
+struct CopyProgress {
+  CopyParameters parameters;
+  uint32_t request_lun = 0;  // Of the present volume request.
+  uint32_t segment_index = 0;
+  // In that segment: the next byte to write, and the part that the scratch buffer holds.
+  uint64_t position = 0;
+  uint64_t chunk_start = 0;
+  uint64_t chunk_end = 0;
+  uint64_t copied_bytes = 0;
+};
+
 // One command, from its arrival to its status.
 struct Task : IoRequest {
   // The transport sets these, and access_generation, before Nexus::prepare_task.
   uint32_t lun = 0;
-  Command command;
   uint32_t offered_bytes = 0;  // The size of the initiator's Data-Out buffer.
+  Command command;
 
   // Nexus::prepare_task resets these.
   struct Plan {
@@ -41,6 +53,7 @@ struct Task : IoRequest {
   Buffer buffer;
   Buffer scratch;
 
+  std::unique_ptr<CopyProgress> copy;  // Of an EXTENDED COPY from its start to its completion.
   Nexus* nexus = nullptr;
   TimePoint first_submission_time;  // Of its present volume request.
 

@@ -138,7 +138,14 @@ StatusOr<Json> handle_get_reservations(RequestContext& context, const std::strin
   for (const Registration& registration : state.registrations) {
     registrations.push_back(describe_registration(*view.config, registration));
   }
+  Json reserving_host;
+  for (const wire::HostConfig& host : view.config->hosts()) {
+    if (state.unit_reservation && state.unit_reservation->host_id == host.id()) {
+      reserving_host = host.name();
+    }
+  }
   return Json{{"type", type_names.at(static_cast<size_t>(state.type))},
+              {"reserved_by", std::move(reserving_host)},
               {"generation", state.generation},
               {"registrations", std::move(registrations)}};
 }

@@ -37,7 +37,7 @@ void count_completion(const std::array<IoCounters*, 3>& scopes, const Completion
       return;
     }
   }
-  const bool is_read = completion.operation == IoOperation::read;
+  const bool is_read = is_read_operation(completion.operation);
   const uint64_t byte_count = get_data_bytes(completion);
   const auto member = is_read ? &IoCounters::read : &IoCounters::write;
   for (IoCounters* counters : scopes) {

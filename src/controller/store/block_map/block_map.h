@@ -46,6 +46,13 @@ class BlockMap {
     return lookups_.lookup(first_key, results, cause);
   }
 
+  // Returns one step of the query, or nullopt if that needs a page that is not cached.
+  std::optional<RangeStep> try_find_ranges(const RangeQuery& query) {
+    return lookups_.try_find_ranges(query);
+  }
+  // In the callback in which it ends, try_find_ranges succeeds.
+  Task<> load_ranges(const RangeQuery& query) { return lookups_.load_ranges(query); }
+
   // Publishes at least what had been inserted when it began. The caller resumes in the callback
   // of the publication, and so can publish its applied LSNs with it. Calls may overlap.
   Task<> flush() { return writer_.flush(); }

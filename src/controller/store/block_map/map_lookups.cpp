@@ -38,6 +38,21 @@ bool is_source(const BlockLookup& result, const SummaryEntry& source) {
 
 }  // namespace
 
+const CachedMapPage* MapLookups::find_loaded_page(MapContext& context, const BlockPointer& pointer,
+                                                  PageUse* use) {
+  const MapPageHandle* page = context.cache.find_page(context.get_page_key(pointer));
+  if (use != nullptr && page != nullptr) {
+    use->cached_pages.push_back(*page);
+  } else if (use != nullptr) {
+    use->absent_pages.push_back(pointer);
+  }
+  if (page == nullptr || (*page)->state == CachedMapPage::State::loading) {
+    return nullptr;
+  }
+  (*page)->record_use();
+  return page->get();
+}
+
 // One pass over the runs' cached pages.
 class MapLookups::Search {
  public:
@@ -51,8 +66,9 @@ class MapLookups::Search {
 
   void visit_tree(const ChildReference& root, bool has_passed_filter = false) {
     for (ChildReference reference = root; !reference.is_null();) {
-      const CachedMapPage* cached = find_page(reference.pointer);
+      const CachedMapPage* cached = find_loaded_page(context_, reference.pointer, use_);
       if (cached == nullptr) {
+        lacks_page_ = true;
         // Older runs' pages would probably be read in vain.
         awaits_likely_entry_ = has_passed_filter && interval_.get_length() == 1 &&
                                reference.max_version_id == resolver_.get_version_id();
@@ -71,21 +87,6 @@ class MapLookups::Search {
   }
 
  private:
-  const CachedMapPage* find_page(const BlockPointer& pointer) {
-    const MapPageHandle* page = context_.cache.find_page(context_.get_page_key(pointer));
-    if (use_ != nullptr && page != nullptr) {
-      use_->cached_pages.push_back(*page);
-    } else if (use_ != nullptr) {
-      use_->absent_pages.push_back(pointer);
-    }
-    if (page == nullptr || (*page)->state == CachedMapPage::State::loading) {
-      lacks_page_ = true;
-      return nullptr;
-    }
-    (*page)->record_use();
-    return page->get();
-  }
-
   void visit_children(const MapPage& page) {
     for (size_t index = page.find_child(interval_.first); index < page.header.entry_count;
          ++index) {

@@ -16,6 +16,8 @@ class MapLookups {
   // See BlockMap.
   bool try_lookup(const MapKey& first_key, std::span<BlockLookup> results);
   Task<> lookup(MapKey first_key, std::span<BlockLookup> results, DriveCause cause);
+  std::optional<RangeStep> try_find_ranges(const RangeQuery& query);  // In range_search.cpp.
+  Task<> load_ranges(RangeQuery query);
   Task<> check_liveness(std::span<BlockMove> moves);
   Task<> insert_moves(std::span<BlockMove> moves);
 
@@ -29,9 +31,14 @@ class MapLookups {
     std::vector<BlockPointer> absent_pages;
   };
   class Search;
+  class RangeSearch;
   // Returns false if it lacks a page.
   using MoveCheck = Callback<bool(BlockMove& move, PageUse& use)>;
 
+  // Returns null if the page must be awaited. `use` may be null.
+  static const CachedMapPage* find_loaded_page(MapContext& context, const BlockPointer& pointer,
+                                               PageUse* use);
+  bool search_ranges(RangeCollector& collector, PageUse* use);
   bool search_levels(const MapKey& first_key, std::span<BlockLookup> results, PageUse* use,
                      size_t oldest_run_index = 0);
   Task<> repeat_until_cached(absl::FunctionRef<bool(PageUse&)> attempt, DriveCause cause);

@@ -5,6 +5,7 @@
 
 #include "controller/store/block_map/block_resolver.h"
 #include "controller/store/block_map/map_context.h"
+#include "controller/store/block_map/range_collector.h"
 
 namespace dyad {
 
@@ -23,6 +24,7 @@ class Memtable {
   void request_sweep(FamilyId family_id) { swept_family_ids_.insert(family_id); }
 
   void resolve_blocks(BlockResolver& resolver) const;
+  void collect_ranges(RangeCollector& collector) const;  // In range_search.cpp.
   // The memtable must not change until it has ended.
   Task<MapSlice> make_slice(MapContext& context) const;
 

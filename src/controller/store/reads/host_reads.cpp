@@ -27,16 +27,40 @@ class HostReads::VolumeReader final : public StoreReader {
   void cancel_reads() override { reads_.cancel_reads(*this); }
 
   uint32_t read(uint64_t offset_bytes, MutableBytes destination, uint64_t tag) override {
+    return read_version(0, offset_bytes, destination, tag);
+  }
+
+  uint32_t read_version(VersionId version_id, uint64_t offset_bytes, MutableBytes destination,
+                        uint64_t tag) override {
     uint32_t read_count = 0;
     while (!destination.empty()) {
       const uint64_t length_bytes = std::min(
           destination.size(), max_read_page_count * page_bytes - offset_bytes % page_bytes);
       read_count +=
-          reads_.start_read(*this, offset_bytes, destination.first(length_bytes), tag) ? 1 : 0;
+          reads_.start_read(*this, version_id, offset_bytes, destination.first(length_bytes), tag)
+              ? 1
+              : 0;
       offset_bytes += length_bytes;
       destination = destination.subspan(length_bytes);
     }
     return read_count;
+  }
+
+  uint32_t find_ranges(const VersionQuery& query, uint64_t first_page_index, RangeReport& report,
+                       uint64_t tag) override {
+    const MapKey key = get_key(first_page_index, query.version_id);
+    const RangeQuery map_query{
+        .interval = {get_position(key),
+                     get_position(key.family_id, (query.end_offset_bytes - 1) / page_bytes)},
+        .version_id = key.version_id,
+        .base_version_id = query.base_version_id};
+    return reads_.start_range_search(*this, map_query, report, tag) ? 1 : 0;
+  }
+
+  MapKey get_key(uint64_t page_index, VersionId version_id) const {
+    MapKey key = volume.get_key(page_index);
+    key.version_id = version_id != 0 ? version_id : key.version_id;
+    return key;
   }
 
   StoredVolume& volume;
@@ -102,6 +126,7 @@ struct HostReads::Read {
   Read* next = nullptr;
   VolumeReader* reader = nullptr;
   uint64_t tag = 0;
+  VersionId version_id = 0;
   uint64_t offset_bytes = 0;
   MutableBytes destination;
   TimePoint start_time;
@@ -127,16 +152,55 @@ bool HostReads::can_start_request() const {
          services_.context.drives.can_start_request();
 }
 
-bool HostReads::start_read(VolumeReader& reader, uint64_t offset_bytes, MutableBytes destination,
-                           uint64_t tag) {
+HostReads::Read& HostReads::get_free_read() {
   CHECK(is_open_);
   if (free_reads_.empty()) {
     free_reads_.push_back(reads_.emplace_back(std::make_unique<Read>()).get());
   }
+  return *free_reads_.back();
+}
+
+// Takes the result of get_free_read.
+void HostReads::activate_read(VolumeReader& reader, uint64_t tag) {
   Read& read = *free_reads_.back();
+  free_reads_.pop_back();
+  active_reads_.push_back(read);
+  ++reader.active_count;
+  read.reader = &reader;
+  read.tag = tag;
+  read.start_time = services_.context.reactor.get_time();
+  if (!expiry_timer_->is_pending()) {
+    expiry_timer_->start(expiry_check_interval);
+  }
+}
+
+bool HostReads::start_range_search(VolumeReader& reader, const RangeQuery& query,
+                                   RangeReport& report, uint64_t tag) {
+  if (const std::optional<RangeStep> step = services_.map.try_find_ranges(query)) {
+    report.end_page_index = step->last % family_block_count + 1;
+    for (const auto& [interval, may_have_data] : step->ranges) {
+      report.add_range(interval.first % family_block_count, interval.last % family_block_count + 1,
+                       may_have_data);
+    }
+    return false;
+  }
+  Read& read = get_free_read();
+  activate_read(reader, tag);
+  read.task.emplace(run_range_search(read, query)).start();
+  return true;
+}
+
+Task<> HostReads::run_range_search(Read& read, RangeQuery query) {
+  co_await services_.map.load_ranges(query);
+  end_read(read, ReadOutcome::raced);
+}
+
+bool HostReads::start_read(VolumeReader& reader, VersionId version_id, uint64_t offset_bytes,
+                           MutableBytes destination, uint64_t tag) {
+  Read& read = get_free_read();
   read.lookups.resize(divide_round_up(offset_bytes % page_bytes + destination.size(), page_bytes));
   const bool has_lookups =
-      services_.map.try_lookup(reader.volume.get_key(offset_bytes / page_bytes), read.lookups);
+      services_.map.try_lookup(reader.get_key(offset_bytes / page_bytes, version_id), read.lookups);
   if (has_lookups && std::ranges::all_of(read.lookups, [](const BlockLookup& lookup) {
         return lookup.state == BlockState::unmapped;
       })) {
@@ -145,17 +209,10 @@ bool HostReads::start_read(VolumeReader& reader, uint64_t offset_bytes, MutableB
     return false;
   }
 
-  free_reads_.pop_back();
-  active_reads_.push_back(read);
-  ++reader.active_count;
-  read.reader = &reader;
-  read.tag = tag;
+  activate_read(reader, tag);
+  read.version_id = version_id;
   read.offset_bytes = offset_bytes;
   read.destination = destination;
-  read.start_time = services_.context.reactor.get_time();
-  if (!expiry_timer_->is_pending()) {
-    expiry_timer_->start(expiry_check_interval);
-  }
   read.task.emplace(run_read(read, has_lookups)).start();
   return true;
 }
@@ -166,9 +223,10 @@ Task<> HostReads::run_read(Read& read, bool has_lookups) {
   const StoredVolume& volume = read.reader->volume;
   if (!has_lookups) {
     const Lsn commit_lsn = volume.log.get_commit_lsn();
-    const MapKey key = volume.get_key(read.get_first_page_index());
+    const MapKey key = read.reader->get_key(read.get_first_page_index(), read.version_id);
     co_await services_.map.lookup(key, read.lookups);
-    if (volume.visible_lsn > commit_lsn || volume.version_id != key.version_id) {
+    if (read.version_id == 0 &&
+        (volume.visible_lsn > commit_lsn || volume.version_id != key.version_id)) {
       end_read(read, ReadOutcome::raced);
       co_return;
     }

@@ -41,8 +41,15 @@ class HostReads {
 
   bool can_start_request() const;
   // Returns false if it has filled `destination`, and will not call the handler.
-  bool start_read(VolumeReader& reader, uint64_t offset_bytes, MutableBytes destination,
-                  uint64_t tag);
+  // A `version_id` of 0 stands for the volume's own.
+  bool start_read(VolumeReader& reader, VersionId version_id, uint64_t offset_bytes,
+                  MutableBytes destination, uint64_t tag);
+  // Returns false if it has filled `report`.
+  bool start_range_search(VolumeReader& reader, const RangeQuery& query, RangeReport& report,
+                          uint64_t tag);
+  Read& get_free_read();
+  void activate_read(VolumeReader& reader, uint64_t tag);
+  Task<> run_range_search(Read& read, RangeQuery query);
   Task<> run_read(Read& read, bool has_lookups);
   void end_read(Read& read, ReadOutcome outcome);
   // Leaves the read's task to the caller, which may be that task.

@@ -50,6 +50,27 @@ TEST_F(NvmeIo, ReadsReturnWrittenDataAtEverySizeAndFormat) {
   }
 }
 
+TEST_F(NvmeIo, WriteProtectionRefusesEveryChangeAndNothingElse) {
+  const ByteVector data = generate_data(max_transfer_bytes, 1);
+  ASSERT_EQ(host_.write_data(1, 0, data), CommandStatus::success);
+  for (const bool is_volume_flag : {false, true}) {
+    target_.catalog.volumes[0].is_read_only = is_volume_flag;
+    target_.catalog.hosts[0].read_only_nsids.assign(is_volume_flag ? 0 : 1, 1);
+    target_.apply_catalog();
+    for (const CommandStatus status :
+         {host_.write_data(1, 0, generate_data(512, 2)),
+          host_.io.execute_command(make_io_command(IoOpcode::write, 1, 0, mib)).get_status(),
+          deallocate_ranges({{.block_count = 1}}),
+          host_.io.execute_command(make_command(IoOpcode::write_zeroes, 1)).get_status()}) {
+      EXPECT_EQ(status, CommandStatus::namespace_write_protected);
+    }
+    EXPECT_EQ(host_.io.execute_command(make_command(IoOpcode::flush, 1)).get_status(),
+              CommandStatus::success);
+    EXPECT_EQ(host_.read_data(1, 0, data.size()), data);
+    expect_second_host_is_served();
+  }
+}
+
 TEST_F(NvmeIo, DeallocateAndWriteZeroesClearOnlyTheirRanges) {
   ByteVector expected = generate_data(8192, 1);
   host_.write_data(1, 0, expected);
