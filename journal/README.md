@@ -14,6 +14,7 @@ Why a part has its design, and which alternatives were rejected.
 - [One admission policy](decisions/admission-policy.md)
 - [Adoption of journaled pages](decisions/adoption.md)
 - [Asynchronous drive I/O](decisions/asynchronous-enclosure.md)
+- [An audit log that a flood cannot flush](decisions/audit-log.md)
 - [Moving work off a saturated core](decisions/balancing.md)
 - [Filling the cache of an aged pool](decisions/benchmark-profiles.md)
 - [The block map: runs of copy-on-write trees, merged by range](decisions/block-map.md)
@@ -43,6 +44,7 @@ Why a part has its design, and which alternatives were rejected.
 - [Checksums and the allocation map](decisions/home-store.md)
 - [Where host reservations live](decisions/host-reservations.md)
 - [Idle loops count as iowait](decisions/idle-iowait.md)
+- [Importing a certificate without locking clients out](decisions/imported-certificate.md)
 - [The iSCSI front end](decisions/iscsi-front-end.md)
 - [The mode `journaled` and the journal pool](decisions/journal-pool.md)
 - [The journal of format level 4 is a stream of short stripes](decisions/journal-stream.md)
@@ -69,6 +71,7 @@ Why a part has its design, and which alternatives were rejected.
 - [One barrier for every revocation](decisions/revocation-barrier.md)
 - [The marker names the root](decisions/root-marker.md)
 - [Roots and the segment table](decisions/roots-and-segment-table.md)
+- [Encrypting the saved cache](decisions/saved-cache-encryption.md)
 - [One scheduler replaces the admission policy](decisions/scheduler.md)
 - [Encrypting secrets on the drives, and retiring a machine](decisions/sealed-secrets.md)
 - [Shutdown, and recovery with data loss](decisions/shutdown-and-recovery.md)
