@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from api_harness import send_request
-from lab_harness import DYAD, run_program, wait_until
+from lab_harness import CURRENT_IMAGE, DYAD, run_program, wait_until
 
 MIB = 1 << 20
 OPTIONS = {
@@ -126,6 +126,28 @@ def attach_loop_device(tmp_path):
 
     yield attach
     subprocess.run(["losetup", "--detach", *devices], check=True)
+
+
+def test_one_block_device_needs_parity_0_before_its_activation(lab, attach_loop_device):
+    remedy = "dyad pool set --parity 0"
+    _, device = attach_loop_device(4096 * MIB)
+    options = {"volumes": 1, "volume_size": "64MiB", "cache_size": "16MiB", "drive_device": device}
+    lab.create(firmware="previous", **options)
+    history = fill_volume(lab)
+    assert remedy in lab.run_command("upgrade", "check", CURRENT_IMAGE).stdout
+    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+    assert remedy in lab.run_command("upgrade", "check", CURRENT_IMAGE, check=False).stdout
+    lab.expect_failure(remedy, "upgrade", "activate")
+
+    lab.run_command("pool", "set", "--parity", "0")
+    lab.run_command("upgrade", "activate")
+
+    lab.run_command("volume", "create", "new", "--size=64MiB")
+    new_history = lab.run_job("new", "filename=new rw=write bs=128k")
+    lab.inject_fault("replace", "a")
+    status = lab.wait_until_balanced()
+    assert (status["format_level"], status["pool"]["parity"]) == (4, 0)
+    verify_volume(lab, history, new_history)
 
 
 def test_a_store_on_six_block_devices_survives_two_and_grows(lab, tmp_path, attach_loop_device):
