@@ -23,11 +23,12 @@ PROFILES = {
     "level4": {},
     "nobattery": {"no_battery": True},
     "level3": {"format_level": 3},
+    "level3nobattery": {"format_level": 3, "no_battery": True},
     "level2": {"format_level": 2},
 }
 LEVEL_4_PROFILES = ("level4", "nobattery")
 # From format level 3, an array survives a power loss and can be rolled back.
-JOURNALED_PROFILES = (*LEVEL_4_PROFILES, "level3")
+JOURNALED_PROFILES = (*LEVEL_4_PROFILES, "level3", "level3nobattery")
 DRIVE_BYTES = 256 << 20  # A long run then reuses its segments.
 PLANNED_LIMIT, FAILURE_LIMIT, NO_LIMIT = 1.0, 2.0, math.inf
 

@@ -21,7 +21,7 @@ CASES += [
     Case("change_configuration_during-pause", "mixed", "1", has_pause_limits=False),
     Case("lose_power-mirrored", "mixed", "1", has_pause_limits=False, profile="nobattery"),
     Case("kill_both_and_restart_one", "mixed", "1", has_pause_limits=False, profile="level2"),
-    Case("lose_power-solo", "nvme", "1", has_pause_limits=False, profile="level3"),
+    Case("lose_power-solo", "nvme", "1", has_pause_limits=False, profile="level3nobattery"),
     Case(
         "kill_with_mixed_versions", "nvme", "1", has_pause_limits=HAS_PAUSE_LIMITS, profile="level3"
     ),
