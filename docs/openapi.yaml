@@ -281,10 +281,11 @@ paths:
   /v1/snapshots:
     get:
       summary: List the snapshots, oldest first
-      description: A page ends once it has 4,096 volumes. Pass its `next_id` as `from_id`.
+      description: A page ends once it lists 4,096 volumes. Pass its `next_id` as `from_id`.
       parameters:
         - {name: from_id, in: query, schema: {type: integer}, example: 0}
         - {name: latest, in: query, schema: {type: integer}, example: 100, description: At most this many of the newest.}
+        - {name: max_volumes, in: query, schema: {type: integer}, example: 4, description: At most this many volumes of each.}
       responses: &snapshot_list_responses
         "200":
           description: One page.

@@ -1,5 +1,7 @@
 // A stored configuration of format level 4 that passes validation stays valid through each edit.
+#include "common/config/schedule_edits.h"
 #include "common/config/stored_config.h"
+#include "common/config/volume_deletion.h"
 #include "fuzz/targets.h"
 #include "support/store_array_config.h"
 
@@ -9,7 +11,7 @@ namespace {
 Status apply_random_edit(Input& input, wire::ArrayConfig& config) {
   const std::string name = fmt::format("vol{}", input.take_index(8));
   const uint64_t size_bytes = mib << input.take_index(12);
-  switch (input.take_index(5)) {
+  switch (input.take_index(8)) {
     case 0:
       return create_volume(config, test_store_drive_bytes, {.name = name, .size_bytes = size_bytes},
                            SeededBytes());
@@ -19,6 +21,12 @@ Status apply_random_edit(Input& input, wire::ArrayConfig& config) {
       return move_volume(config, name, to_slot(input.take_index(2)));
     case 3:
       return delete_volume(config, name, /*force=*/true);
+    case 4:
+      return retain_volume(config, name, /*force=*/true, 0);
+    case 5:
+      return undelete_volume(config, name, "");
+    case 6:
+      return create_schedule(config, {name, {name}, 1 + input.take_index(4), 60});
     default:
       return set_overcommitment(config, input.take_bool());
   }

@@ -32,6 +32,7 @@ bool fuzz_nvme(Input& input);
 bool fuzz_nvme_authentication(Input& input);
 bool fuzz_partition_root(Input& input);
 bool fuzz_recovery_record(Input& input);
+bool fuzz_snapshot_records(Input& input);
 bool fuzz_store_config(Input& input);
 bool fuzz_store_copy(Input& input);
 bool fuzz_stripe_summary(Input& input);
@@ -65,6 +66,7 @@ constexpr std::array all_targets{Target{"applied_volumes", fuzz_applied_volumes}
                                  Target{"nvme_authentication", fuzz_nvme_authentication},
                                  Target{"partition_root", fuzz_partition_root},
                                  Target{"recovery_record", fuzz_recovery_record},
+                                 Target{"snapshot_records", fuzz_snapshot_records},
                                  Target{"store_config", fuzz_store_config},
                                  Target{"store_copy", fuzz_store_copy},
                                  Target{"stripe_summary", fuzz_stripe_summary}};

@@ -9,6 +9,8 @@ namespace {
 
 // For the destage of a whole cache to slow drives.
 constexpr Duration destage_wait_timeout = 10min;
+// Of a snapshot's volumes, in the text.
+constexpr size_t max_name_count = 4;
 
 StatusOr<std::string> get_snapshot_path(const std::string& name) {
   RETURN_IF_ERROR(validate_name("snapshot", name));
@@ -16,7 +18,6 @@ StatusOr<std::string> get_snapshot_path(const std::string& name) {
 }
 
 std::string format_snapshot_volumes(const Json& snapshot) {
-  constexpr size_t max_name_count = 4;
   const Json& members = snapshot.at("volumes");
   std::string text;
   const size_t name_count = std::min(members.size(), max_name_count);
@@ -65,12 +66,14 @@ void add_snapshot_create_command(const Command& parent) {
 // Joins the pages in which the API returns the list.
 StatusOr<Json> fetch_snapshots(ArraySession& session, const std::string& volume_name) {
   RETURN_IF_ERROR(volume_name.empty() ? Status() : validate_name("volume", volume_name));
+  const std::string query =
+      session.json_output ? "?" : fmt::format("?max_volumes={}&", max_name_count);
   Json snapshots = Json::array();
   for (Json from_id = 0; !from_id.is_null();) {
-    ASSIGN_OR_RETURN(
-        Json page, session.client.get_document(
-                       volume_name.empty() ? "/v1/snapshots?from_id=" + from_id.dump()
-                                           : fmt::format("/v1/volumes/{}/snapshots", volume_name)));
+    const std::string path = volume_name.empty()
+                                 ? fmt::format("/v1/snapshots{}from_id={}", query, from_id.dump())
+                                 : fmt::format("/v1/volumes/{}/snapshots", volume_name);
+    ASSIGN_OR_RETURN(Json page, session.client.get_document(path));
     std::ranges::move(page.at("snapshots"), std::back_inserter(snapshots));
     from_id = page.at("next_id");
   }

@@ -1,6 +1,7 @@
 #include "common/config/snapshot_table.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/config/snapshot_rules.h"
 
@@ -86,12 +87,30 @@ std::vector<uint64_t> list_volume_snapshot_ids(const RecordSet& records, VolumeI
   return snapshot_ids;
 }
 
-std::vector<uint32_t> list_snapshot_versions(const RecordSet& records, VolumeId volume_id) {
-  std::vector<uint32_t> version_ids;
-  for (const KeyedRecord& record : list_volume_records(records, volume_id)) {
-    version_ids.push_back(static_cast<uint32_t>(decode_number(record.key, 1)));
+std::shared_ptr<const SnapshotVersions> update_snapshot_versions(
+    std::shared_ptr<const SnapshotVersions> versions, const RecordSet& previous,
+    const RecordSet& records) {
+  std::set<VolumeId> changed_ids;
+  records.visit_differences(previous, RecordTable::snapshot_versions,
+                            [&](std::string_view key, auto... /*values*/) {
+                              changed_ids.insert(static_cast<VolumeId>(decode_number(key)));
+                            });
+  if (changed_ids.empty()) {
+    return versions;
   }
-  return version_ids;
+  SnapshotVersions updated = *versions;
+  for (const VolumeId volume_id : changed_ids) {
+    std::vector<uint32_t> version_ids;
+    for (const KeyedRecord& record : list_volume_records(records, volume_id)) {
+      version_ids.push_back(static_cast<uint32_t>(decode_number(record.key, 1)));
+    }
+    if (version_ids.empty()) {
+      updated.erase(volume_id);
+    } else {
+      updated[volume_id] = std::make_shared<std::vector<uint32_t>>(std::move(version_ids));
+    }
+  }
+  return std::make_shared<SnapshotVersions>(std::move(updated));
 }
 
 std::vector<SnapshotExpiry> list_snapshot_expiries(const RecordSet& records, uint32_t max_count) {

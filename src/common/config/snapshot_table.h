@@ -25,14 +25,21 @@ StatusOr<wire::SnapshotMember> find_snapshot_member(const wire::Snapshot& snapsh
 
 bool is_snapshot_name_used(const RecordSet& records, std::string_view name);
 
-// These three return ascending lists.
+// These two return ascending lists.
 std::vector<uint64_t> list_snapshot_ids(const RecordSet& records, uint64_t min_id,
                                         uint32_t max_count);
 std::vector<uint64_t> list_volume_snapshot_ids(const RecordSet& records, VolumeId volume_id);
-std::vector<uint32_t> list_snapshot_versions(const RecordSet& records, VolumeId volume_id);
 
 // Returns the newest first.
 std::vector<uint64_t> list_latest_snapshot_ids(const RecordSet& records, uint32_t max_count);
+
+// Each volume's versions that have a snapshot, ascending. A takeover needs them, and must not
+// decode a record for each.
+using SnapshotVersions = std::map<VolumeId, std::shared_ptr<const std::vector<uint32_t>>>;
+// `versions` are those of `previous`. It decodes only the volumes whose snapshots differ.
+std::shared_ptr<const SnapshotVersions> update_snapshot_versions(
+    std::shared_ptr<const SnapshotVersions> versions, const RecordSet& previous,
+    const RecordSet& records);
 
 struct SnapshotExpiry {
   uint64_t snapshot_id = 0;

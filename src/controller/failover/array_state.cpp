@@ -145,7 +145,9 @@ StatusOr<ArrayState> decode_array_state(const ReservationTable& table, VersionRa
                    .drive_bytes = table.drive_bytes,
                    .system_volume = previous.system_volume,
                    .config = previous.config,
-                   .records = std::make_shared<RecordSet>(table.records)};
+                   .records = std::make_shared<RecordSet>(table.records),
+                   .snapshot_versions = update_snapshot_versions(previous.snapshot_versions,
+                                                                 *previous.records, table.records)};
   if (state.config == nullptr || *system_volume != *previous.system_volume) {
     state.system_volume = std::make_shared<Reservation>(*system_volume);
     ASSIGN_OR_RETURN(state.config, decode_config(table, readable_levels, sealer));

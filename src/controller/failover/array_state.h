@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "common/config/snapshot_table.h"
 #include "common/config/store_config.h"
 #include "common/format/recovery_record.h"
 #include "common/format/reservation.h"
@@ -46,6 +47,7 @@ struct ArrayState {
   std::shared_ptr<const wire::ArrayConfig> config;
   // The mirrored tables.
   std::shared_ptr<const RecordSet> records = std::make_shared<RecordSet>();
+  std::shared_ptr<const SnapshotVersions> snapshot_versions = std::make_shared<SnapshotVersions>();
   // Empty if this firmware cannot read the format level.
   std::map<VolumeId, VolumeState> volumes;
   std::map<PartitionId, PartitionState> partitions;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/config/snapshot_rules.h"
-#include "common/config/snapshot_table.h"
 
 namespace dyad {
 
@@ -20,8 +19,11 @@ VersionAssignment make_version_assignment(const ArrayState& state, PartitionId p
                        .restore_count = volume->restore_count(),
                        .is_restoring = is_restoring(*volume),
                        .settled_attempt_id = volume->settled_attempt_id()});
-    for (const VersionId version_id : list_snapshot_versions(*state.records, volume->id())) {
-      retained.push_back({volume->family_id(), version_id});
+    if (const auto entry = state.snapshot_versions->find(volume->id());
+        entry != state.snapshot_versions->end()) {
+      for (const VersionId version_id : *entry->second) {
+        retained.push_back({volume->family_id(), version_id});
+      }
     }
     // The snapshot can expire before the restore ends.
     if (is_restoring(*volume)) {

@@ -9,15 +9,10 @@
 namespace dyad::api {
 namespace {
 
-// Returns null until one of them has been measured.
-Json sum_member_bytes(const Json& members, const char* key) {
-  std::optional<uint64_t> total_bytes;
-  for (const Json& member : members) {
-    if (const Json& byte_count = member.at(key); !byte_count.is_null()) {
-      total_bytes = total_bytes.value_or(0) + byte_count.get<uint64_t>();
-    }
-  }
-  return total_bytes ? Json(*total_bytes) : Json();
+// The sizes are null until they have been measured.
+void add_usage(const VersionUsage* usage, Json& document) {
+  document["used_bytes"] = usage != nullptr ? Json(usage->used_bytes) : Json();
+  document["referenced_bytes"] = usage != nullptr ? Json(usage->referenced_bytes) : Json();
 }
 
 }  // namespace
@@ -27,7 +22,8 @@ Json describe_deadline(const ArrayView& view, uint64_t time_us) {
   return format_unix_time(get_unix_time_ms() + remaining_us / 1000);
 }
 
-SnapshotDescriber::SnapshotDescriber(const ArrayView& view) : view_(view) {
+SnapshotDescriber::SnapshotDescriber(const ArrayView& view, uint64_t max_member_count)
+    : view_(view), max_member_count_(max_member_count) {
   for (const wire::VolumeConfig* volume : list_stored_volumes(*view.config)) {
     volumes_[volume->id()] = volume;
   }
@@ -36,37 +32,47 @@ SnapshotDescriber::SnapshotDescriber(const ArrayView& view) : view_(view) {
 Json SnapshotDescriber::describe_snapshot(const wire::Snapshot& snapshot,
                                           VolumeId volume_id) const {
   constexpr std::array kind_names{"manual", "scheduled", "undo"};
-  Json members = Json::array();
-  for (const wire::SnapshotMember& member : snapshot.members()) {
-    if (volume_id != 0 && member.volume_id() != volume_id) {
-      continue;
-    }
-    if (const auto volume = volumes_.find(member.volume_id()); volume != volumes_.end()) {
-      members.push_back(describe_member(member, *volume->second));
-    }
-  }
   const uint64_t expiry_time_us = snapshot.expiry_time_us();
-  return {
+  Json document{
       {"name", snapshot.name()},
       {"id", snapshot.id()},
       {"kind", kind_names.at(wire::Snapshot::Kind_IsValid(snapshot.kind()) ? snapshot.kind() : 0)},
       {"time", format_unix_time(snapshot.unix_time_ms())},
       {"expiry_time", expiry_time_us != 0 ? describe_deadline(view_, expiry_time_us) : Json()},
       {"locked", snapshot.is_locked()},
-      {"used_bytes", sum_member_bytes(members, "used_bytes")},
-      {"referenced_bytes", sum_member_bytes(members, "referenced_bytes")},
-      {"volume_count", snapshot.members_size()},
-      {"volumes", std::move(members)}};
+      {"volume_count", snapshot.members_size()}};
+  add_members(snapshot, volume_id, document);
+  return document;
 }
 
-Json SnapshotDescriber::describe_member(const wire::SnapshotMember& member,
-                                        const wire::VolumeConfig& volume) const {
-  const VersionUsage* usage = view_.space->find_version(volume.family_id(), member.version_id());
-  return {{"name", volume.name()},
-          {"size_bytes", member.size_bytes()},
-          {"used_bytes", usage != nullptr ? Json(usage->used_bytes) : Json()},
-          {"referenced_bytes", usage != nullptr ? Json(usage->referenced_bytes) : Json()},
-          {"deleted", is_deleted(volume)}};
+void SnapshotDescriber::add_members(const wire::Snapshot& snapshot, VolumeId volume_id,
+                                    Json& document) const {
+  Json members = Json::array();
+  VersionUsage total;
+  bool is_measured = false;
+  for (const wire::SnapshotMember& member : snapshot.members()) {
+    const auto entry = volume_id == 0 || member.volume_id() == volume_id
+                           ? volumes_.find(member.volume_id())
+                           : volumes_.end();
+    if (entry == volumes_.end()) {
+      continue;
+    }
+    const wire::VolumeConfig& volume = *entry->second;
+    const VersionUsage* usage = view_.space->find_version(volume.family_id(), member.version_id());
+    if (usage != nullptr) {
+      total.used_bytes += usage->used_bytes;
+      total.referenced_bytes += usage->referenced_bytes;
+      is_measured = true;
+    }
+    if (members.size() < max_member_count_) {
+      members.push_back({{"name", volume.name()},
+                         {"size_bytes", member.size_bytes()},
+                         {"deleted", is_deleted(volume)}});
+      add_usage(usage, members.back());
+    }
+  }
+  add_usage(is_measured ? &total : nullptr, document);
+  document["volumes"] = std::move(members);
 }
 
 Json describe_last_restore(const ArrayView& view, const std::string& snapshot_name,

@@ -12,16 +12,17 @@ Json describe_deadline(const ArrayView& view, uint64_t time_us);
 
 class SnapshotDescriber {
  public:
-  // `view` outlives it.
-  explicit SnapshotDescriber(const ArrayView& view);
+  // `view` outlives it. It lists at most `max_member_count` volumes of a snapshot.
+  explicit SnapshotDescriber(const ArrayView& view, uint64_t max_member_count = UINT64_MAX);
 
   // With `volume_id`, it lists only that member.
   Json describe_snapshot(const wire::Snapshot& snapshot, VolumeId volume_id = 0) const;
 
  private:
-  Json describe_member(const wire::SnapshotMember& member, const wire::VolumeConfig& volume) const;
+  void add_members(const wire::Snapshot& snapshot, VolumeId volume_id, Json& document) const;
 
   const ArrayView& view_;
+  const uint64_t max_member_count_;
   std::map<VolumeId, const wire::VolumeConfig*> volumes_;  // The deleted ones too.
 };
 

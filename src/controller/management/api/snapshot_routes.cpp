@@ -22,8 +22,10 @@ using VolumeNames = std::vector<std::string>;
 // A page of the list ends with the snapshot that reaches this many volumes.
 constexpr uint32_t max_listed_member_count = 4096;
 
-StatusOr<uint64_t> get_number_parameter(const RequestFields& fields, const std::string& name) {
-  ASSIGN_OR_RETURN(const std::string text, fields.get_value<std::string>(name, "0"));
+StatusOr<uint64_t> get_number_parameter(const RequestFields& fields, const std::string& name,
+                                        uint64_t default_value) {
+  ASSIGN_OR_RETURN(const std::string text,
+                   fields.get_value<std::string>(name, std::to_string(default_value)));
   uint64_t number = 0;
   if (!absl::SimpleAtoi(text, &number)) {
     return make_input_error("invalid {} '{}': expected an unsigned integer", name, text);
@@ -31,42 +33,30 @@ StatusOr<uint64_t> get_number_parameter(const RequestFields& fields, const std::
   return number;
 }
 
-// Returns the first ID of the last `max_count` snapshots, or of as many as fit into a page.
-StatusOr<uint64_t> find_latest_start(const RecordSet& records, uint64_t max_count) {
-  uint64_t start_id = 0;
-  uint32_t member_count = 0;
-  for (const uint64_t id : list_latest_snapshot_ids(
-           records,
-           static_cast<uint32_t>(std::min<uint64_t>(max_count, max_listed_member_count)))) {
-    ASSIGN_OR_RETURN(const wire::Snapshot snapshot, load_snapshot(records, id));
-    member_count += snapshot.members_size();
-    if (member_count > max_listed_member_count) {
-      break;
-    }
-    start_id = id;
-  }
-  return start_id;
-}
-
 StatusOr<Json> handle_list_snapshots(RequestContext& context, const std::string&) {
-  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"from_id", "latest"}));
-  ASSIGN_OR_RETURN(uint64_t from_id, get_number_parameter(fields, "from_id"));
-  ASSIGN_OR_RETURN(const uint64_t latest_count, get_number_parameter(fields, "latest"));
+  ASSIGN_OR_RETURN(const RequestFields fields,
+                   context.read_fields({"from_id", "latest", "max_volumes"}));
+  ASSIGN_OR_RETURN(uint64_t from_id, get_number_parameter(fields, "from_id", 0));
+  ASSIGN_OR_RETURN(const uint64_t latest_count, get_number_parameter(fields, "latest", 0));
+  ASSIGN_OR_RETURN(const uint64_t max_member_count,
+                   get_number_parameter(fields, "max_volumes", UINT64_MAX));
   ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
-  ASSIGN_OR_RETURN(const uint64_t latest_start_id, find_latest_start(*view.records, latest_count));
-  from_id = std::max(from_id, latest_start_id);
-  const SnapshotDescriber describer(view);
+  const std::vector<uint64_t> latest_ids = list_latest_snapshot_ids(
+      *view.records, static_cast<uint32_t>(std::min<uint64_t>(latest_count, UINT32_MAX)));
+  from_id = std::max(from_id, latest_ids.empty() ? 0 : latest_ids.back());
+
+  const SnapshotDescriber describer(view, max_member_count);
   Json snapshots = Json::array();
   Json next_id;
-  uint32_t member_count = 0;
+  size_t member_count = 0;
   for (const uint64_t id : list_snapshot_ids(*view.records, from_id, max_listed_member_count + 1)) {
-    if (member_count >= max_listed_member_count) {
+    if (std::max(member_count, snapshots.size()) >= max_listed_member_count) {
       next_id = id;
       break;
     }
     ASSIGN_OR_RETURN(const wire::Snapshot snapshot, load_snapshot(*view.records, id));
-    member_count += snapshot.members_size();
     snapshots.push_back(describer.describe_snapshot(snapshot));
+    member_count += snapshots.back().at("volumes").size();
   }
   return Json{{"snapshots", std::move(snapshots)}, {"next_id", std::move(next_id)}};
 }

@@ -185,36 +185,44 @@ class SnapshotSeeds : public SnapshotCommands, public testing::WithParamInterfac
     }
   }
 
-  std::set<std::string> list_locked_records() const {
-    std::set<std::string> records;
+  // Returns those whose lock outlasts the next command.
+  std::map<uint64_t, std::string> list_locked_records() const {
+    std::map<uint64_t, std::string> records;
     for (const uint64_t id : list_snapshot_ids(*view_.records, 0, UINT32_MAX)) {
       const wire::Snapshot snapshot = load_snapshot(*view_.records, id).value();
       if (snapshot.is_locked() && snapshot.expiry_time_us() > view_.retention_time_us + 1h / 1us) {
-        records.insert(snapshot.SerializeAsString());
+        records[id] = snapshot.SerializeAsString();
       }
     }
     return records;
+  }
+
+  void expect_consistent_indexes(const SnapshotVersions& versions) const {
+    wire::ArrayConfig config = *view_.config;
+    EXPECT_TRUE(rebuild_records(view_, config) == *view_.records);
+    EXPECT_EQ(config.SerializeAsString(), view_.config->SerializeAsString());
+    size_t version_count = 0;
+    for (const auto& [volume_id, version_ids] : versions) {
+      EXPECT_EQ(version_ids->size(), list_volume_snapshot_ids(*view_.records, volume_id).size());
+      version_count += version_ids->size();
+    }
+    EXPECT_EQ(version_count, count_snapshots(config));
   }
 
   FastRandom random_{GetParam()};
 };
 
 TEST_P(SnapshotSeeds, IndexesFollowTheSnapshotsAndLockedOnesNeverChange) {
-  for (int step = 0; step < 1000; ++step) {
-    const std::set<std::string> locked_records = list_locked_records();
+  auto versions = std::make_shared<const SnapshotVersions>();
+  for (int step = 0; step < 1000 && !HasFailure(); ++step) {
+    const auto locked_records = list_locked_records();
+    const RecordSet previous = *view_.records;
     run_random_command().IgnoreError();
-    for (const std::string& record : locked_records) {
-      wire::Snapshot snapshot;
-      ASSERT_TRUE(snapshot.ParseFromString(record));
-      ASSERT_EQ(
-          view_.records->find_value(RecordTable::snapshots, encode_record_key({snapshot.id()})),
-          record);
+    for (const auto& [id, record] : locked_records) {
+      EXPECT_EQ(view_.records->find_value(RecordTable::snapshots, encode_record_key({id})), record);
     }
-    wire::ArrayConfig config = *view_.config;
-    ASSERT_TRUE(rebuild_records(view_, config) == *view_.records) << "step=" << step;
-    ASSERT_EQ(config.SerializeAsString(), view_.config->SerializeAsString()) << "step=" << step;
-    ASSERT_EQ(count_snapshots(config),
-              view_.records->count_records(RecordTable::snapshot_versions));
+    versions = update_snapshot_versions(versions, previous, *view_.records);
+    expect_consistent_indexes(*versions);
   }
   EXPECT_GT(view_.config->store().last_snapshot_id(), 10U);
 }

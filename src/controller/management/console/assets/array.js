@@ -120,8 +120,8 @@ async function updateSnapshotLists(target) {
   } else if (!(performance.now() < target.snapshotRefreshTimeMs)) {
     target.snapshotRefreshTimeMs = performance.now() + snapshotRefreshIntervalMs;
     const [latest, schedules, deleted] = await Promise.all(
-      [`snapshots?latest=${snapshots.listedSnapshotCount}`, "schedules", "deleted-volumes"].map(
-        (path) => target.client.fetchOptionalDocument(`/v1/${path}`),
+      [`snapshots?${snapshots.listQuery}`, "schedules", "deleted-volumes"].map((path) =>
+        target.client.fetchOptionalDocument(`/v1/${path}`),
       ),
     );
     if (latest && schedules && deleted) {

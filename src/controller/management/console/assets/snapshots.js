@@ -3,8 +3,8 @@
 import { createBadge, createElement, createTable, createText } from "./dom.js";
 import { formatDuration, formatSize } from "./format.js";
 
-export const listedSnapshotCount = 100;
 const listedVolumeCount = 4;
+export const listQuery = `latest=100&max_volumes=${listedVolumeCount}`;
 
 const formatTime = (time) => time?.replace("T", " ").slice(0, 19) ?? "never";
 
@@ -14,20 +14,23 @@ function createButton(command, target, label, isDisabled) {
   return createElement("button", isDisabled ? { ...attributes, disabled: "" } : attributes, label);
 }
 
-function summarizeNames(names) {
-  const otherCount = names.length - listedVolumeCount;
+function summarizeNames(names, totalCount = names.length) {
+  const otherCount = totalCount - listedVolumeCount;
   const suffix = otherCount > 0 ? ` and ${otherCount} more` : "";
   return createText(names.slice(0, listedVolumeCount).join(", ") + suffix);
 }
 
 export function createSnapshotTable(snapshots, isReadOnly) {
-  const rows = snapshots.map(({ name, time, kind, expiry_time, locked, used_bytes, volumes }) => [
+  const rows = snapshots.map(({ name, kind, locked, volumes, ...snapshot }) => [
     createText(name),
-    formatTime(time),
+    formatTime(snapshot.time),
     locked ? createBadge("info", `${kind}, locked`) : kind,
-    formatTime(expiry_time),
-    formatSize(used_bytes),
-    summarizeNames(volumes.map((volume) => volume.name + (volume.deleted ? " (deleted)" : ""))),
+    formatTime(snapshot.expiry_time),
+    formatSize(snapshot.used_bytes),
+    summarizeNames(
+      volumes.map((volume) => volume.name + (volume.deleted ? " (deleted)" : "")),
+      snapshot.volume_count,
+    ),
     createElement(
       "div",
       { class: "badges" },
