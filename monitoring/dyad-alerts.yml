@@ -175,6 +175,20 @@ groups:
           summary: At its present growth, the pool of {{ $labels.array }} is full within a week.
           remedy: *free_pool
 
+      - alert: DyadSnapshotsMissing
+        expr: max by (array) (dyad_array_warnings{code=~"schedule_failed|expired_early"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.array }} misses scheduled snapshots, or erases what it retains early."
+          remedy: Run 'dyad status' and 'dyad schedule list'. The pool needs over 5% of free space.
+
+      - alert: DyadRestoreSlow
+        expr: max by (array) (dyad_array_warnings{code="restore_slow"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A restore has stopped volumes of {{ $labels.array }} for over a minute.
+          remedy: Run 'dyad status'. All its volumes must be online, and able to destage.
+
       - alert: DyadCapacityLow
         # The volumes of format level 4 are thin, so their sizes may exceed the drives'.
         expr: >

@@ -52,6 +52,8 @@ ALERT_CASES = {
         "dyad_file_system_free_bytes{}": ("19", "0"),
         "dyad_file_system_size_bytes{}": ("100", "0"),
     },
+    "DyadSnapshotsMissing": {'dyad_array_warnings{code="schedule_failed"}': ("1", "_")},
+    "DyadRestoreSlow": {'dyad_array_warnings{code="restore_slow"}': ("1", "_")},
     "DyadPoolFilling": {'dyad_array_warnings{code="pool_filling"}': ("1", "_")},
     "DyadPoolSpaceLow": {'dyad_array_warnings{code="pool_space_low"}': ("1", "_")},
     "DyadCapacityLow": {

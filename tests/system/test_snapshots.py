@@ -9,6 +9,7 @@ import pytest
 from api_harness import send_request
 from conformance.iscsi.client import GOOD, HOST_IQN, log_in, make_block_cdb
 from lab_harness import DYAD, run_program, wait_until
+from manual_harness import read_code_blocks
 
 OPTIONS = {"drive_size": "512MiB", "block_size": 512, "host_iqn": HOST_IQN}
 NOT_READY, UNIT_ATTENTION = 2, 6
@@ -237,6 +238,16 @@ def test_a_retried_command_is_applied_once_on_either_controller(array):
             assert status == 200, reply
     wait_until(lambda: list_snapshots(array) == ["once", "before-restore.1"], "the restore")
     assert not any(volume["restoring"] for volume in array.get_status()["volumes"])
+
+
+def test_the_manual_runs_as_written(array):
+    for old_name, name in [("vol1", "data"), ("vol2", "wal")]:
+        array.run_command("volume", "rename", old_name, name)
+    array.run_script(read_code_blocks("snapshots", "Snapshots, clones and deleted volumes")[0])
+    wait_until(lambda: "hourly.1" in list_snapshots(array), "the schedule's first snapshot")
+    for heading in ("Clones", "Deleted volumes"):
+        array.run_script(read_code_blocks("snapshots", heading)[0])
+    assert list_snapshots(array, "data") == ["before-restore.1", "hourly.1"]
 
 
 def test_a_bad_command_names_its_cause_and_changes_nothing(array):

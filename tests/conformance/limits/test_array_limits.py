@@ -34,6 +34,25 @@ def test_volume_and_host_counts_are_limited(lab, start_capped_lab):
     lab.run_command("host", "remove", "last")
 
 
+def test_snapshot_and_schedule_counts_are_limited(lab, start_capped_lab):
+    start_capped_lab("a", 96 * MIB, volumes=1024, volume_size="1MiB")
+    names = [volume["name"] for volume in lab.wait_until_balanced()["volumes"]]
+    for index in range(64):
+        assert not post_change(lab, "/snapshots", {"name": f"s{index}", "volumes": names})
+    assert "65536" in post_change(lab, "/snapshots", {"name": "extra", "volumes": names[:1]})
+    snapshots = lab.run_json("snapshot", "list")["snapshots"]
+    assert [len(snapshot["volumes"]) for snapshot in snapshots] == [1024] * 64
+
+    schedule = {"volumes": names, "interval_seconds": 3600, "retention_seconds": 3600}
+    for index in range(8):
+        assert not post_change(lab, "/schedules", schedule | {"name": f"hourly{index}"})
+    assert "8192" in post_change(lab, "/schedules", schedule | {"name": "extra"})
+    lab.wait_for_status(
+        lambda status: any("limit of 65536" in warning["cause"] for warning in status["warnings"]),
+        "the warning that a schedule has skipped a snapshot",
+    )
+
+
 def test_sizes_names_and_portals_are_limited(lab, start_capped_lab):
     start_capped_lab("a", 32 * MIB)
     assert not post_change(lab, "/volumes", {"name": "v" * 64, "size_bytes": 64 << 40})
