@@ -91,6 +91,30 @@ TEST_P(InterruptedSnapshot, ARestoreThatHasBegunEndsOnTheSurvivor) {
 
 INSTANTIATE_TEST_SUITE_P(Steps, InterruptedSnapshot, testing::Range(0, 36, 3));
 
+TEST_F(SnapshotControl, AnAttemptThatLastsTooLongIsAbandonedAndRepeated) {
+  a.kill();
+  ASSERT_OK(array.wait_for_message("recovered=1"));
+  // In `solo`, a barrier is committed by the journal.
+  StorageFaults& faults = array.get_enclosure().get_storage_faults();
+  faults.extra_sync_delay = 400ms;
+  const CommandResult result = administrator.create_snapshot({.name = "pair"}, {1, 2});
+  ASSERT_OK(array.wait_for_message("is abandoned", 300ms));
+  EXPECT_TRUE(list_snapshots().empty());
+  faults.extra_sync_delay = {};
+  ASSERT_OK(run_command(result));
+  EXPECT_EQ(list_snapshots().size(), 1U);
+}
+
+TEST_F(SnapshotControl, ADeletedVolumeKeepsItsWritesThroughATakeover) {
+  ASSERT_OK_AND_ASSIGN(const history::WriteId contents, array.write_block({1, 0}));
+  ASSERT_OK(run_command(administrator.retain_volume(1)));
+  a.replace_with_spare();
+  ASSERT_OK(array.wait_for_message("recovered=1"));
+  ASSERT_OK(run_command(administrator.undelete_volume(1)));
+  ASSERT_OK(array.run_for(1s));  // The hosts discover it.
+  EXPECT_EQ(array.read_block({1, 0}).value(), contents);
+}
+
 TEST_F(SnapshotControl, TheOwnerSettlesAnAttemptThatIsNeverPublished) {
   administrator.select_controller(Slot::a);
   const auto discard_versions = [](const ArrayView& view, wire::ArrayConfig& config, RecordEditor&,

@@ -1,5 +1,3 @@
-#include <absl/strings/numbers.h>
-
 #include <nlohmann/json.hpp>
 
 #include "common/config/certificates.h"
@@ -12,23 +10,13 @@
 namespace dyad::api {
 namespace {
 
-StatusOr<uint64_t> get_number_parameter(const RequestFields& fields, const std::string& name,
-                                        uint64_t default_value) {
-  uint64_t value = default_value;
-  if (fields.contains(name) &&
-      !absl::SimpleAtoi(fields.get_value<std::string>(name).value_or(""), &value)) {
-    return make_input_error("field '{}' must be an unsigned integer", name);
-  }
-  return value;
-}
-
 StatusOr<AuditQuery> read_audit_query(RequestContext& context) {
   ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"after", "before", "limit"}));
   AuditQuery query{.prefers_newest = !fields.contains("after")};
-  ASSIGN_OR_RETURN(query.after_sequence, get_number_parameter(fields, "after", 0));
-  ASSIGN_OR_RETURN(query.before_sequence, get_number_parameter(fields, "before", UINT64_MAX));
+  ASSIGN_OR_RETURN(query.after_sequence, fields.get_number_parameter("after", 0));
+  ASSIGN_OR_RETURN(query.before_sequence, fields.get_number_parameter("before", UINT64_MAX));
   ASSIGN_OR_RETURN(const uint64_t limit,
-                   get_number_parameter(fields, "limit", max_config_audit_entry_count));
+                   fields.get_number_parameter("limit", max_config_audit_entry_count));
   RETURN_IF_ERROR(check_range("limit", limit, 1, max_audit_page_count));
   query.max_count = static_cast<uint32_t>(limit);
   return query;

@@ -1,5 +1,6 @@
 #include "controller/management/api/request_fields.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
@@ -80,6 +81,15 @@ StatusOr<std::optional<Slot>> RequestFields::get_optional_slot(const std::string
     ASSIGN_OR_RETURN(slot, parse_slot(text));
   }
   return slot;
+}
+
+StatusOr<uint64_t> RequestFields::get_number_parameter(const std::string& name,
+                                                       uint64_t default_value) const {
+  uint64_t value = default_value;
+  if (contains(name) && !absl::SimpleAtoi(get_value<std::string>(name).value_or(""), &value)) {
+    return make_input_error("field '{}' must be an unsigned integer", name);
+  }
+  return value;
 }
 
 std::string RequestFields::format_public_fields() const {

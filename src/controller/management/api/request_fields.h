@@ -45,6 +45,8 @@ class RequestFields {
   }
 
   StatusOr<std::optional<Slot>> get_optional_slot(const std::string& name) const;
+  // Parses a query parameter, which is always text.
+  StatusOr<uint64_t> get_number_parameter(const std::string& name, uint64_t default_value) const;
 
   // Returns " name=value" for each field, except one whose name contains "secret".
   std::string format_public_fields() const;

@@ -1,6 +1,4 @@
 // Snapshots, clones and schedules. See docs/snapshots.md.
-#include <absl/strings/numbers.h>
-
 #include <nlohmann/json.hpp>
 
 #include "common/base/units.h"
@@ -22,24 +20,13 @@ using VolumeNames = std::vector<std::string>;
 // A page of the list ends with the snapshot that reaches this many volumes.
 constexpr uint32_t max_listed_member_count = 4096;
 
-StatusOr<uint64_t> get_number_parameter(const RequestFields& fields, const std::string& name,
-                                        uint64_t default_value) {
-  ASSIGN_OR_RETURN(const std::string text,
-                   fields.get_value<std::string>(name, std::to_string(default_value)));
-  uint64_t number = 0;
-  if (!absl::SimpleAtoi(text, &number)) {
-    return make_input_error("invalid {} '{}': expected an unsigned integer", name, text);
-  }
-  return number;
-}
-
 StatusOr<Json> handle_list_snapshots(RequestContext& context, const std::string&) {
   ASSIGN_OR_RETURN(const RequestFields fields,
                    context.read_fields({"from_id", "latest", "max_volumes"}));
-  ASSIGN_OR_RETURN(uint64_t from_id, get_number_parameter(fields, "from_id", 0));
-  ASSIGN_OR_RETURN(const uint64_t latest_count, get_number_parameter(fields, "latest", 0));
+  ASSIGN_OR_RETURN(uint64_t from_id, fields.get_number_parameter("from_id", 0));
+  ASSIGN_OR_RETURN(const uint64_t latest_count, fields.get_number_parameter("latest", 0));
   ASSIGN_OR_RETURN(const uint64_t max_member_count,
-                   get_number_parameter(fields, "max_volumes", UINT64_MAX));
+                   fields.get_number_parameter("max_volumes", UINT64_MAX));
   ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
   const std::vector<uint64_t> latest_ids = list_latest_snapshot_ids(
       *view.records, static_cast<uint32_t>(std::min<uint64_t>(latest_count, UINT32_MAX)));
@@ -87,9 +74,7 @@ StatusOr<Json> handle_create_snapshot(RequestContext& context, const std::string
   ASSIGN_OR_RETURN(spec.name, fields.get_value<std::string>("name"));
   ASSIGN_OR_RETURN(VolumeNames volume_names, fields.get_value<VolumeNames>("volumes"));
   ASSIGN_OR_RETURN(spec.is_locked, fields.get_value<bool>("locked", false));
-  if (fields.contains("retention_seconds")) {
-    ASSIGN_OR_RETURN(spec.retention_s, fields.get_value<uint64_t>("retention_seconds"));
-  }
+  ASSIGN_OR_RETURN(spec.retention_s, fields.get_optional_value<uint64_t>("retention_seconds"));
   RETURN_IF_ERROR(context.update_versions(
       make_version_update(make_snapshot_command(spec, std::move(volume_names)))));
   return handle_get_snapshot(context, spec.name);
