@@ -12,6 +12,7 @@ constexpr size_t max_passed_write_count = 32;
 }  // namespace
 
 RequestScheduler::Outcome RequestScheduler::run_round(std::span<Volume* const> volumes) {
+  resume_queued_reads(volumes);
   if (std::ranges::none_of(volumes, &Volume::get_startable_classes)) {
     return {};
   }
@@ -49,6 +50,28 @@ RequestScheduler::Outcome RequestScheduler::run_round(std::span<Volume* const> v
     round_.outcome.retry_delay = Duration();
   }
   return round_.outcome;
+}
+
+// The volumes of a partition share their room in the drive queue, so the oldest read goes first.
+void RequestScheduler::resume_queued_reads(std::span<Volume* const> volumes) {
+  const auto push_reader = [this](Volume& volume) {
+    const VolumeOwner* owner = volume.get_owner();
+    if (const IoRequest* read = owner != nullptr ? owner->find_resumable_read() : nullptr) {
+      readers_.push({read->progress.first_arrival_time, &volume});
+    }
+  };
+  for (Volume* volume : volumes) {
+    push_reader(*volume);
+  }
+  while (!readers_.empty()) {
+    Volume& volume = *readers_.top().volume;
+    readers_.pop();
+    const VolumeScope scope(volume.get_log().get_volume_id());
+    if (VolumeOwner& owner = *volume.get_owner(); owner.find_resumable_read() != nullptr) {
+      owner.resume_queued_read();
+      push_reader(volume);
+    }
+  }
 }
 
 // Without volume limits a small read needs no budget. These reads run in the order of the prefetch.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <queue>
+
 #include "controller/datapath/volume/volume.h"
 
 namespace dyad {
@@ -34,6 +36,13 @@ class RequestScheduler {
     }
   };
 
+  struct Reader {
+    TimePoint arrival_time;  // Of the volume's first queued read.
+    Volume* volume = nullptr;
+
+    bool operator<(const Reader& other) const { return arrival_time > other.arrival_time; }
+  };
+
   struct Round {
     TimePoint time;
     uint64_t started_bytes = 0;
@@ -44,6 +53,7 @@ class RequestScheduler {
     Outcome outcome;
   };
 
+  void resume_queued_reads(std::span<Volume* const> volumes);
   void start_small_reads(Volume& volume);
   void push_candidate(Candidate candidate);
   // These three return the volume's classes that must wait for the next round.
@@ -57,6 +67,7 @@ class RequestScheduler {
   ShardContext& shard_;
   Forwarder& forwarder_;
   std::vector<Candidate> heap_;
+  std::priority_queue<Reader> readers_;
   std::vector<std::pair<RequestQueue*, IoRequest*>> passed_writes_;  // Until the round ends.
   Round round_;
 };

@@ -27,12 +27,6 @@ void ReadPath::start_read(IoRequest& request) {
   continue_read(request);
 }
 
-void ReadPath::resume_queued_reads() {
-  while (!queued_.empty() && reader_->can_start_request()) {
-    continue_read(queued_.pop_front());
-  }
-}
-
 bool ReadPath::poll() {
   DEBUG_ONLY(check_invariants());
   while (!queued_.empty() && has_expired(*queued_.front(), port_.get_time())) {

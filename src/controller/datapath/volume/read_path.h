@@ -21,8 +21,11 @@ class ReadPath : private DriveCompletionHandler, private StoreReadHandler {
 
   // It first waits for the commit of the LSN in request.progress.awaited_sequence.
   void start_read(IoRequest& request);
-  // Continues the reads that wait for the drive queue, oldest first, while it has room.
-  void resume_queued_reads();
+  // Returns the first read that waits for the drive queue if that has room for it, or else null.
+  const IoRequest* find_resumable_read() const {
+    return !queued_.empty() && reader_->can_start_request() ? queued_.front() : nullptr;
+  }
+  void resume_queued_read() { continue_read(queued_.pop_front()); }
   // Continues the stalled reads and sends a confirmation. Returns whether any read is left waiting.
   bool poll();
   void abandon_requests();

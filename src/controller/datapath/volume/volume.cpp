@@ -196,7 +196,6 @@ Status Volume::route_requests(Forwarder& forwarder) {
     if (BarrierGate* gate = owner_->get_barrier_gate()) {
       gate->poll();
     }
-    owner_->resume_queued_reads();
   } else if (is_forwarding()) {
     route_to_partner(queued_reservation_commands_, forwarder);
   }

@@ -55,7 +55,8 @@ class VolumeOwner {
   // Returns whether the volume cannot destage, and `request` would not change that.
   bool is_stalled_for(const IoRequest& request) const;
   void start_read(IoRequest& request);
-  void resume_queued_reads() { reads_.resume_queued_reads(); }
+  const IoRequest* find_resumable_read() const { return reads_.find_resumable_read(); }
+  void resume_queued_read() { reads_.resume_queued_read(); }
   // Tries to start the first queued write, or its next slice. It stays queued until its last one.
   Admission admit_write(const WriteGrant& grant);
   // Starts the reservation commands that can start. They pass the queued writes.
