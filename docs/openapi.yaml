@@ -1243,6 +1243,17 @@ components:
         unconverted_bytes: {type: integer, description: The sizes of the volumes outside the store.}
         tolerated_drive_failures: {type: integer, description: That of the least protected data.}
         rebuild: *copy_progress
+        conversion:
+          type: [object, "null"]
+          description: Until every volume has the layout of the format level, or of a rollback's.
+          properties:
+            format_level: {type: integer}
+            remaining_volumes: {type: integer}
+            elapsed_seconds: {type: number}
+            copied_bytes: {type: integer}
+            remaining_bytes: {type: integer}
+            bytes_per_second: {type: integer}
+            eta_seconds: {type: [number, "null"]}
         scrub:
           type: [object, "null"]
           description: The latest scrub. The figures are of the partitions that have finished it.

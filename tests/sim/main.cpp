@@ -48,6 +48,10 @@ int main(int argc, char** argv) {
          "--format-level", [&](uint32_t /*level*/) { options.seed_kind.has_store = true; },
          "Run every seed at format level 4, instead of the levels 1 to 3 that it draws")
       ->check(CLI::IsMember({dyad::sim::store_format_level}));
+  app.add_flag_callback(
+      "--conversion",
+      [&] { options.seed_kind.has_store = options.seed_kind.has_conversion = true; },
+      "Convert each array from format level 2 or 3 to level 4 and back, during the faults");
   CLI11_PARSE(app, argc, argv);
   if (!parse_seed_range(seeds, options)) {
     return app.exit(CLI::ValidationError("--seeds", "expected N or FIRST..LAST, got " + seeds));

@@ -20,6 +20,7 @@ void add_upgrade_commands(const Command& program);
 std::string summarize_pool(const Json& pool);
 // Of a resync or a rebuild. It is empty for null.
 std::string summarize_copy(const Json& progress);
+std::string summarize_conversion(const Json& conversion);
 // For `--wait`. A scrub or a rebuild reads whole drives.
 constexpr Duration pool_wait_timeout = 7 * 24h;
 

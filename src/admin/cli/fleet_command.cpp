@@ -91,6 +91,10 @@ std::string format_array_detail(const Json& array, const fleet::Snapshot& snapsh
   if (detail.empty()) {
     detail = array.at("reachable") == true ? find_problem(array) : format_member(array, "cause");
   }
+  if (const Json conversion = get_pool_member(array, "conversion"); !conversion.is_null()) {
+    detail = fmt::format("conversion: {}{}{}", summarize_conversion(conversion),
+                         detail.empty() ? "" : "; ", detail);
+  }
   const Json rebuild = get_pool_member(array, "rebuild");
   return rebuild.is_null() ? detail
                            : fmt::format("rebuild: {}{}{}", summarize_copy(rebuild),

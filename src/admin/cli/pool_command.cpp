@@ -112,6 +112,14 @@ std::string summarize_copy(const Json& progress) {
       eta_seconds.is_null() ? "unknown" : fmt::format("{:.1f} s", eta_seconds.get<double>()));
 }
 
+std::string summarize_conversion(const Json& conversion) {
+  return conversion.is_null()
+             ? ""
+             : fmt::format("{} volume(s) to level {}, {}",
+                           format_member(conversion, "remaining_volumes"),
+                           format_member(conversion, "format_level"), summarize_copy(conversion));
+}
+
 void add_pool_commands(const Command& program) {
   const Command parent = program.add_subcommand("pool", "Manage the capacity of the drives");
   add_pool_set_command(parent);

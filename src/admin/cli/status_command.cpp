@@ -156,6 +156,8 @@ std::string format_status(const Json& status) {
          format_line("resync", summarize_copy(status.value("resync", Json()))) +
          format_line("rebuild",
                      summarize_copy(status.value(Json::json_pointer("/pool/rebuild"), Json()))) +
+         format_line("convert", summarize_conversion(
+                                    status.value(Json::json_pointer("/pool/conversion"), Json()))) +
          format_line("nqn", format_member(status, "nqn")) +
          format_line("volumes", summarize_volumes(status.at("volumes"))) +
          format_line("hosts", summarize_hosts(status.at("hosts"))) +

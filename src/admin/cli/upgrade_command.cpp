@@ -246,8 +246,8 @@ void set_image_action(const Command& command, const std::string& wait_descriptio
 }
 
 void add_activate_command(const Command& parent) {
-  const Command command =
-      parent.add_subcommand("activate", "End the trial, and wait until the new formats are in use");
+  const Command command = parent.add_subcommand(
+      "activate", "End the trial and raise the format level; volumes convert afterwards");
   const std::string& pause_step = add_pause_option(command, "raise-format");
   const std::string& timeout_text = add_timeout_option(command);
   const std::string& secret_file = command.add_option(

@@ -45,6 +45,11 @@ void drop_family(wire::ArrayConfig& config, wire::VolumeConfig& volume) {
   volume.clear_family_id();
   volume.clear_version_id();
   volume.clear_was_converted();
+  volume.clear_lock_expiry_time_us();
+  volume.clear_origin_version_id();
+  volume.clear_restore_count();
+  volume.clear_last_restore();
+  volume.clear_clone_source();
   remove_unused_families(config);
 }
 
@@ -81,6 +86,20 @@ bool needs_conversion(const wire::VolumeConfig& volume, ConversionDirection dire
   return is_served_from_store(volume) == (direction == ConversionDirection::to_home);
 }
 
+bool needs_pool_release(const wire::ArrayConfig& config) {
+  return get_conversion_direction(config) == ConversionDirection::to_store &&
+         config.has_journal_pool() && std::ranges::all_of(config.volumes(), is_in_store);
+}
+
+bool has_unfinished_conversion(const wire::ArrayConfig& config) {
+  const ConversionDirection direction = get_conversion_direction(config);
+  return needs_pool_release(config) || config.store().reclaimed_region_count() > 0 ||
+         (direction != ConversionDirection::none &&
+          std::ranges::any_of(config.volumes(), [&](const wire::VolumeConfig& volume) {
+            return needs_conversion(volume, direction);
+          }));
+}
+
 Status activate_store(wire::ArrayConfig& config, StoreSpec spec) {
   wire::DriveUse use;
   if (!use.ParseFromString(config.drive_use())) {
@@ -100,10 +119,13 @@ Status activate_store(wire::ArrayConfig& config, StoreSpec spec) {
 
 void remove_store(wire::ArrayConfig& config) {
   CHECK(config.store().families().empty());
-  wire::DriveUse use;
-  CHECK(use.ParseFromString(encode_drive_use(config)));
-  use.set_is_all_data_redundant(false);
-  config.set_drive_use(use.SerializeAsString());
+  // Only the DriveUse tells the enclosure where drives that have grown continue.
+  if (!config.store().former_drive_bytes().empty()) {
+    wire::DriveUse use;
+    CHECK(use.ParseFromString(encode_drive_use(config)));
+    use.set_is_all_data_redundant(false);
+    config.set_drive_use(use.SerializeAsString());
+  }
   config.set_accepts_overcommitment(config.store().overcommit());
   config.clear_store();
 }

@@ -19,6 +19,9 @@ ConversionDirection get_conversion_direction(const wire::ArrayConfig& config);
 ConversionDirection get_copy_direction(const wire::VolumeConfig& volume);
 // Returns whether `volume` has yet to be switched in `direction`, which is not `none`.
 bool needs_conversion(const wire::VolumeConfig& volume, ConversionDirection direction);
+// Returns whether the journal pool is all that is left of format level 3.
+bool needs_pool_release(const wire::ArrayConfig& config);
+bool has_unfinished_conversion(const wire::ArrayConfig& config);
 
 // As create_store, for an array with volumes.
 Status activate_store(wire::ArrayConfig& config, StoreSpec spec);

@@ -35,9 +35,7 @@ class SpaceLedger {
               ConversionDirection direction)
       : demand_(config), usage_(usage), direction_(direction), store_bytes_(usage.store_bytes) {
     home_bytes_ = direction == ConversionDirection::to_home
-                      ? all_slots.size() *
-                            JournalPoolLayout::choose(config.cache_bytes(), config.shard_count())
-                                .get_extent_bytes()
+                      ? compute_pool_drive_bytes(config)
                       : get_extent_bytes(config.journal_pool().extents());
     for (const wire::VolumeConfig& volume : config.volumes()) {
       home_bytes_ += get_extent_bytes(volume);
@@ -90,6 +88,21 @@ uint64_t compute_home_drive_bytes(const wire::VolumeConfig& volume) {
              ? get_required_extent_bytes(volume.size_bytes(), volume.journal_record_capacity()) +
                    get_redundant_metadata_bytes(volume.size_bytes())
              : get_extent_bytes(volume);
+}
+
+uint64_t compute_pool_drive_bytes(const wire::ArrayConfig& config) {
+  return all_slots.size() *
+         JournalPoolLayout::choose(config.cache_bytes(), config.shard_count()).get_extent_bytes();
+}
+
+// In the store, a block takes at most three times its size, with five devices.
+bool is_conversion_space_scarce(const wire::ArrayConfig& config, uint64_t drive_bytes) {
+  constexpr uint64_t max_growth_factor = 4;
+  uint64_t extent_bytes = 0;
+  for (const wire::VolumeConfig& volume : config.volumes()) {
+    extent_bytes += get_extent_bytes(volume);
+  }
+  return extent_bytes > 0 && (config.has_store() || max_growth_factor * extent_bytes > drive_bytes);
 }
 
 // Into the store, the volumes that free more than they take go first, the emptiest ahead. The

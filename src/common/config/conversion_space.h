@@ -19,6 +19,12 @@ struct DataUsage {
 // Returns how much of each drive the volume has, or would have, at format level 3.
 uint64_t compute_home_drive_bytes(const wire::VolumeConfig& volume);
 
+// Returns how much of each drive a new journal pool takes.
+uint64_t compute_pool_drive_bytes(const wire::ArrayConfig& config);
+
+// Returns false if the volumes in extents would fit a new store even if they were full.
+bool is_conversion_space_scarce(const wire::ArrayConfig& config, uint64_t drive_bytes);
+
 // Returns the indexes of the volumes whose copy has yet to begin, in the order that needs the least
 // space. `config` has a store.
 std::vector<int> list_conversion_order(const wire::ArrayConfig& config, const DataUsage& usage,

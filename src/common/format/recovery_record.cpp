@@ -9,8 +9,13 @@ namespace dyad {
 namespace {
 
 // Version 2 adds the mode `journaled` and the flags. A record that needs neither has version 1, so
-// firmware for the lower format levels can read it.
+// firmware for the lower format levels can read it. Version 3 adds conversion_cursor.
+constexpr uint16_t cursor_version = 3;
+
 uint16_t get_stored_version(const RecoveryRecord& record) {
+  if (record.conversion_cursor != 0) {
+    return cursor_version;
+  }
   return record.get_format_level() >= 3 ? 2 : 1;
 }
 
@@ -22,7 +27,7 @@ uint16_t get_stored_flags(const RecoveryRecord& record) {
          (record.uses_journal_pool ? journal_pool_flag : 0);
 }
 
-// EpochStart entries follow it.
+// The cursor follows it in cursor_version, and then the EpochStart entries.
 struct StoredHeader {
   uint16_t version;
   uint16_t flags;
@@ -67,13 +72,18 @@ std::string encode_recovery_record(const RecoveryRecord& record) {
                             .session_id = record.session_id,
                             .journal_start_lsn = record.journal_start_lsn};
   std::string encoded(view_text(view_struct(header)));
+  if (header.version == cursor_version) {
+    encoded.append(view_text(view_struct(record.conversion_cursor)));
+  }
   return encoded.append(view_text(std::as_bytes(std::span(record.epoch_starts))));
 }
 
 StatusOr<RecoveryRecord> decode_recovery_record(std::string_view encoded) {
   Bytes input = view_bytes(encoded);
   const auto header = take_struct<StoredHeader>(input);
-  if (!header || input.empty() || input.size() % sizeof(EpochStart) != 0) {
+  const std::optional<uint64_t> cursor =
+      header && header->version == cursor_version ? take_struct<uint64_t>(input) : 0;
+  if (!header || !cursor || input.empty() || input.size() % sizeof(EpochStart) != 0) {
     return make_input_error("recovery record has an invalid size of {} bytes", encoded.size());
   }
   RecoveryRecord record{.mode = header->mode,
@@ -81,7 +91,8 @@ StatusOr<RecoveryRecord> decode_recovery_record(std::string_view encoded) {
                         .session_id = header->session_id,
                         .journal_start_lsn = header->journal_start_lsn,
                         .has_home_map = (header->flags & home_map_flag) != 0,
-                        .uses_journal_pool = (header->flags & journal_pool_flag) != 0};
+                        .uses_journal_pool = (header->flags & journal_pool_flag) != 0,
+                        .conversion_cursor = *cursor};
   if (header->version != get_stored_version(record) || header->flags != get_stored_flags(record) ||
       header->mode < VolumeMode::mirrored || header->mode > VolumeMode::journaled ||
       header->journal_start_lsn == 0 || header->journal_start_lsn > lsn_limit) {

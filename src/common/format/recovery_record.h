@@ -12,6 +12,7 @@
 namespace dyad {
 
 constexpr Epoch first_epoch = 1;
+constexpr uint64_t conversion_end_cursor = UINT64_MAX;
 
 // Which sinks must hold a record, besides the owner's cache, before it is committed.
 enum class VolumeMode : uint32_t {
@@ -41,6 +42,9 @@ struct RecoveryRecord {
   bool has_home_map = false;
   // Format level 3: the journal is in the pool instead of the volume's ring. False in `mirrored`.
   bool uses_journal_pool = false;
+  // Format level 4, in a conversion: its target has the pages below this index, and those of all
+  // records up to the checkpoint. With 0, nothing is known of the target.
+  uint64_t conversion_cursor = 0;
 
   bool operator==(const RecoveryRecord&) const = default;
 
@@ -48,6 +52,9 @@ struct RecoveryRecord {
   bool has_journal() const { return mode != VolumeMode::mirrored; }
   // Returns the lowest format level that can store this record.
   uint32_t get_format_level() const {
+    if (conversion_cursor != 0) {
+      return 4;
+    }
     return mode == VolumeMode::journaled || has_home_map || uses_journal_pool ? 3 : 1;
   }
   // Returns the latest epoch whose takeover completed.

@@ -36,6 +36,9 @@ struct VolumeView {
   std::optional<uint64_t> required_record_count;
   // For an offline volume: a record that this controller found damaged in its journal, or 0.
   Lsn damaged_journal_lsn = 0;
+  // See RecoveryRecord.
+  bool has_home_map = false;
+  uint64_t conversion_cursor = 0;
 };
 
 struct ControllerView {

@@ -80,7 +80,7 @@ const wire::DriveInventory& get_drive_inventory(const ArrayView& view) {
 }
 
 std::optional<uint64_t> find_used_bytes(const ArrayView& view, const wire::VolumeConfig& volume) {
-  if (volume.layout() == wire::VolumeConfig::STORE) {
+  if (is_served_from_store(volume)) {
     if (view.space->find_family(volume.family_id()) == nullptr) {
       return std::nullopt;
     }

@@ -65,6 +65,9 @@ StatusOr<VolumeState> decode_volume(const wire::VolumeConfig& config, Reservatio
   if (record.has_home_map && config.metadata_extents().empty()) {
     return make_input_error("volume {} has a home map, but no metadata_extents", config.id());
   }
+  if (record.conversion_cursor != 0 && !is_converting(config)) {
+    return make_input_error("volume {} has a conversion_cursor, but no conversion", config.id());
+  }
   return VolumeState{
       .config = &config, .reservation = std::move(reservation), .record = std::move(record)};
 }
@@ -80,7 +83,7 @@ Status decode_partitions(const ReservationTable& table, ArrayState& state) {
     }
   }
   for (const auto& [volume_id, volume] : state.volumes) {
-    if (!is_in_store(*volume.config)) {
+    if (!has_family(*volume.config)) {
       continue;
     }
     const auto entry = state.partitions.find(get_partition_id(*state.config, *volume.config));
@@ -133,6 +136,21 @@ Status check_stored_formats(const ArrayState& state) {
   return {};
 }
 
+// A conversion adds a volume to a partition without moving either (rule S1).
+Status check_new_members(const ArrayState& before, const ArrayState& after) {
+  for (const auto& [partition_id, partition] : after.partitions) {
+    for (const VolumeId volume_id : partition.volume_ids) {
+      const auto previous = before.volumes.find(volume_id);
+      if (previous != before.volumes.end() && !has_family(*previous->second.config) &&
+          !after.volumes.at(volume_id).is_held_by(partition.reservation.holder_boot_id)) {
+        return make_input_error("volume {} and partition {} have different holders", volume_id,
+                                partition_id);
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 StatusOr<ArrayState> decode_array_state(const ReservationTable& table, VersionRange readable_levels,
@@ -174,7 +192,8 @@ Status check_transaction_result(const ArrayState& state, const ReservationTransa
   RETURN_IF_ERROR(check_record_changes(transaction.record_changes));
   const StatusOr<ArrayState> result =
       decode_array_state(apply_transaction(state, transaction), format_levels, state, sealer);
-  const Status status = result.ok() ? check_stored_formats(*result) : result.status();
+  Status status = result.ok() ? check_stored_formats(*result) : result.status();
+  status = status.ok() ? check_new_members(state, *result) : status;
   return status.ok() ? status
                      : make_input_error("no controller could boot after this change: {}",
                                         get_message(status));

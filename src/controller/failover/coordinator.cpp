@@ -5,6 +5,7 @@
 #include "common/config/feature_use.h"
 #include "common/config/volume_edits.h"
 #include "controller/failover/audit_transfer.h"
+#include "controller/failover/conversion_transition.h"
 #include "controller/failover/drive_transition.h"
 #include "controller/failover/partition_planner.h"
 #include "controller/failover/pool_transition.h"
@@ -215,11 +216,22 @@ Task<std::optional<Status>> Coordinator::commit_due_transition() {
   // Its transaction may still arrive, and would fence a partner that has a working enclosure link.
   if (transition.is_empty() && detector_.is_enclosure_reachable()) {
     transition = plan_failover(store_.get_state(), observations);
+    transition = transition.is_empty() ? plan_conversions(observations) : transition;
   }
   if (transition.is_empty()) {
     co_return std::nullopt;
   }
   co_return co_await commit_transition(transition);
+}
+
+Transition Coordinator::plan_conversions(const Observations& observations) {
+  const bool are_cursors_due =
+      reactor_.get_time() >=
+      cursor_time_ + options_.shard_options.tuning.conversion_cursor_interval;
+  Transition transition = plan_conversion_steps(store_.get_state(), observations, are_cursors_due,
+                                                options_.initial_lsn);
+  cursor_time_ = are_cursors_due && !transition.is_empty() ? reactor_.get_time() : cursor_time_;
+  return transition;
 }
 
 Task<Observations> Coordinator::collect_observations() {
@@ -252,6 +264,7 @@ Task<Observations> Coordinator::collect_observations() {
   }
   observations.unverified_volume_ids = cache_comparison_.list_unverified_volumes();
   partition_progress_ = report.partitions;
+  conversion_meter_.note_report(*store_.get_state().config, report, reactor_.get_time());
   store_report_ =
       make_store_report(report, list_partitions_to_request(store_.get_state(), observations));
   co_return observations;

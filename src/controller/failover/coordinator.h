@@ -12,6 +12,7 @@
 #include "controller/failover/cache_monitor.h"
 #include "controller/failover/config_confirmations.h"
 #include "controller/failover/config_updates.h"
+#include "controller/failover/conversion_meter.h"
 #include "controller/failover/heartbeat_monitor.h"
 #include "controller/failover/host_reservation_store.h"
 #include "controller/failover/host_space.h"
@@ -92,6 +93,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   Task<bool> reconcile();
   Task<std::optional<Status>> commit_due_transition();
   Task<Observations> collect_observations();
+  Transition plan_conversions(const Observations& observations);
   Transition plan_setup() const;
   Task<> commit_setup();
   Task<bool> commit_store_change();
@@ -186,6 +188,8 @@ class Coordinator : public ControlPlane, public CatalogSource {
   CacheStatistics statistics_;
   WaitTimes wait_times_;
   std::vector<PartitionProgress> partition_progress_;
+  ConversionMeter conversion_meter_;
+  TimePoint cursor_time_;  // When conversions last stored their cursors.
   TimePoint region_change_time_ = reactor_.get_time();
   wire::StoreReport store_report_;
   SpaceExchange space_exchange_;

@@ -351,6 +351,7 @@ wire::ControllerReport Coordinator::make_report() const {
   if (store_.get_state().config != nullptr && store_.get_state().config->has_store()) {
     *report.mutable_store() = store_report_;
   }
+  conversion_meter_.add_figures(report);
   feed_.add_figures(report);
   return report;
 }

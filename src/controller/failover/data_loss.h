@@ -25,6 +25,7 @@ inline bool has_journal_loss_consent(const VolumeState& volume, CacheId cache_id
 inline void abandon_damaged_journal(VolumeState& volume, CacheId cache_id, Lsn last_lsn) {
   volume.record.journal_start_lsn = last_lsn + 1;
   volume.record.cache_ids = {cache_id, cache_id};
+  volume.record.conversion_cursor = 0;  // The two sides may have different parts of what is lost.
 }
 
 // Edits the recovery record to say that `cache_id` holds everything that the drives lack. The mode
@@ -40,6 +41,7 @@ inline void abandon_lost_records(VolumeState& volume, CacheId cache_id) {
   }
   volume.record.mode = VolumeMode::solo;
   volume.record.cache_ids = {cache_id, cache_id};
+  volume.record.conversion_cursor = 0;  // The two sides may have different parts of what is lost.
 }
 
 // Returns an upper bound of the number of records that only the listed caches hold. In `mirrored`,

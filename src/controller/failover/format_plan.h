@@ -11,6 +11,7 @@ struct FormatPlan {
   uint32_t record_format_level = 1;
   bool allows_journaled_mode = false;
   bool allows_journal_pool = false;
+  bool needs_data_measurement = false;  // See is_conversion_space_scarce.
 
   // Returns the mode of a volume whose two caches are in sync.
   VolumeMode get_paired_mode(bool do_both_have_batteries) const {

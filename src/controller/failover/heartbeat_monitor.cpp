@@ -22,6 +22,10 @@ std::string encode_mailbox_report(wire::ControllerReport report) {
   report.mutable_iscsi_hosts()->mutable_host_ids()->Assign(iscsi_host_ids.begin(),
                                                            iscsi_host_ids.end());
   report.clear_host_paths();
+  if (report.has_conversion()) {
+    report.mutable_conversion()->clear_measured_volume_ids();
+    report.mutable_conversion()->clear_written_bytes();
+  }
   if (report.has_store()) {
     report.mutable_store()->clear_partitions();
   }

@@ -15,18 +15,22 @@ Reservation& change_half_holder(const ArrayState& state, Slot slot, BootId boot_
   return half;
 }
 
-// Stores `config`, and gives the halves its pool's extents. A half that release 1.3.0 has released
-// still has its reservation, so its epoch never falls.
-void store_pool(const ArrayState& state, const wire::ArrayConfig& config, Transition& transition) {
-  add_config(transition, state, config);
+}  // namespace
+
+// A released half keeps its reservation, so its epoch never falls.
+void add_pool_reservations(const ArrayState& state, const wire::ArrayConfig& config,
+                           Transition& transition) {
+  if (config.has_journal_pool() == state.config->has_journal_pool()) {
+    return;
+  }
   for (const Slot slot : all_slots) {
     Reservation& half = change_half_holder(state, slot, 0, transition);
-    const wire::ExtentConfig& extent = config.journal_pool().extents(static_cast<int>(slot));
-    half.extents = {{extent.offset_bytes(), extent.length_bytes()}};
+    half.extents.clear();
+    if (config.has_journal_pool()) {
+      half.extents = {to_extent(config.journal_pool().extents(static_cast<int>(slot)))};
+    }
   }
 }
-
-}  // namespace
 
 Transition plan_pool_change(const ArrayState& state) {
   Transition transition{.transaction = {.expected_generation = state.generation}};
@@ -35,7 +39,8 @@ Transition plan_pool_change(const ArrayState& state) {
     if (const auto pool = allocate_journal_pool(*state.config, state.drive_bytes)) {
       wire::ArrayConfig config = *state.config;
       *config.mutable_journal_pool() = *pool;
-      store_pool(state, config, transition);
+      add_config(transition, state, config);
+      add_pool_reservations(state, config, transition);
       transition.volume_counts[Transition::pool_created] = 1;
     }
   }

@@ -12,6 +12,11 @@ namespace dyad {
 // Plans the creation of the pool. The result is empty if that is not due.
 Transition plan_pool_change(const ArrayState& state);
 
+// Gives the halves the extents of a pool that `config` adds, or releases those of one that it
+// removes.
+void add_pool_reservations(const ArrayState& state, const wire::ArrayConfig& config,
+                           Transition& transition);
+
 // Plans this boot's claim of its half. Unless the result is empty, it must precede any failover.
 Transition plan_pool_claim(const ArrayState& state, const Observations& observations);
 

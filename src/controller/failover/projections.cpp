@@ -4,6 +4,7 @@
 #include "common/base/checksum.h"
 #include "common/config/port_edits.h"
 #include "common/config/volume_edits.h"
+#include "controller/failover/conversion_transition.h"
 #include "controller/failover/data_loss.h"
 #include "controller/failover/format_plan.h"
 #include "controller/failover/pool_transition.h"
@@ -65,18 +66,26 @@ HomeMapState get_home_map_state(const VolumeState& volume) {
 }
 
 HomeFormat make_home_format(const VolumeState& volume) {
-  return {.map_state = get_home_map_state(volume),
-          .metadata_extents = list_extents(volume.config->metadata_extents()),
-          .checksum_seed = compute_crc32c(view_bytes(volume.config->uuid())),
-          .unjournaled_lsn =
-              volume.record.has_journal() ? volume.record.journal_start_lsn - 1 : UINT64_MAX,
-          // No cache has the ID 0.
-          .has_dropped_records = volume.record.excludes_cache(0, volume.get_checkpoint_lsn())};
+  HomeFormat format{
+      .map_state = get_home_map_state(volume),
+      .metadata_extents = list_extents(volume.config->metadata_extents()),
+      .checksum_seed = compute_crc32c(view_bytes(volume.config->uuid())),
+      .unjournaled_lsn =
+          volume.record.has_journal() ? volume.record.journal_start_lsn - 1 : UINT64_MAX,
+      // No cache has the ID 0.
+      .has_dropped_records = volume.record.excludes_cache(0, volume.get_checkpoint_lsn())};
+  // The target of a conversion has its map from the start, and no record depends on it.
+  if (volume.config->layout() == wire::VolumeConfig::TO_HOME) {
+    format.map_state = HomeMapState::added;
+    format.unjournaled_lsn = 0;
+    format.has_dropped_records = false;
+  }
+  return format;
 }
 
 std::optional<StorePlacement> make_store_placement(const wire::ArrayConfig& config,
                                                    const wire::VolumeConfig& volume) {
-  if (!is_in_store(volume)) {
+  if (!has_family(volume)) {
     return std::nullopt;
   }
   const wire::FamilyConfig& family = *find_family(config.store(), volume.family_id());
@@ -147,7 +156,9 @@ void add_iscsi_target(const wire::ArrayConfig& config, Slot local_slot, Catalog&
 VolumeView make_volume_view(const VolumeState& volume, const Observations& self,
                             const ArrayView& array) {
   VolumeView view{.epoch = volume.reservation.epoch,
-                  .required_record_count = count_cache_only_records(volume)};
+                  .required_record_count = count_cache_only_records(volume),
+                  .has_home_map = volume.record.has_home_map,
+                  .conversion_cursor = volume.record.conversion_cursor};
   const Slot slot = volume.reservation.holder_slot;
   const ControllerView& holder = array.controllers[to_index(slot)];
   const bool is_isolated = !array.enclosure_reachable && !self.session;
@@ -195,10 +206,12 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
   std::vector<VolumeAssignment> assignments;
   assignments.reserve(state.volumes.size());
   for (const auto& [volume_id, volume] : state.volumes) {
-    const std::optional<StorePlacement> store = make_store_placement(*state.config, *volume.config);
+    const std::optional<StorePlacement> placement =
+        make_store_placement(*state.config, *volume.config);
+    const auto store = is_served_from_store(*volume.config) ? placement : std::nullopt;
     const bool is_handover_due =
         (may_fail_back && get_target_slot(*state.config, *volume.config) != observations.slot) ||
-        (store && yielded_ids.contains(store->partition_id));
+        (placement && yielded_ids.contains(placement->partition_id));
     assignments.push_back({
         .target = {.volume_id = volume_id,
                    .epoch = volume.reservation.epoch,
@@ -206,6 +219,11 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
                    .layout = {.journal_record_capacity = volume.config->journal_record_capacity(),
                               .extents = list_extents(volume.config->extents())}},
         .store = store,
+        .conversion =
+            make_conversion_assignment(state, volume, store ? std::nullopt : placement,
+                                       may_hand_over && may_fail_back && !is_handover_due &&
+                                           volume.is_mirrored_in(session_id)),
+        .should_measure_data = formats.needs_data_measurement && volume.record.has_home_map,
         .home_format = make_home_format(volume),
         .volume_index = volume.config->nsid() - 1,
         .checkpoint_lsn = volume.get_checkpoint_lsn(),

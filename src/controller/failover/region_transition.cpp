@@ -74,7 +74,8 @@ void grant_requested_regions(const ArrayState& state, std::vector<RegionChange>&
       std::span(all_free_regions)
           .first(subtract_saturating(all_free_regions.size(), count_spare_regions(*state.config)));
   grant_in_turns(&RegionChange::missing_count, free_regions, changes);
-  if (std::ranges::any_of(state.config->store().partitions(),
+  if (state.config->store().reclaimed_region_count() > 0 ||
+      std::ranges::any_of(state.config->store().partitions(),
                           &wire::PartitionConfig::missing_region_count)) {
     return;
   }
@@ -123,14 +124,17 @@ DriveMask select_abandoned_drives(const wire::StoreConfig& store,
                                          ~DriveMask(partition.changed_drive_mask()));
 }
 
-// A marker at `initial_lsn` is that of the volume's creation, and implies no root.
+// A marker at `initial_lsn` is that of the volume's creation, and implies no root, unless a
+// conversion has written the volume.
 std::vector<VolumeCheckpoint> list_volume_checkpoints(const ArrayState& state,
                                                       const PartitionState& partition,
                                                       Lsn initial_lsn) {
   std::vector<VolumeCheckpoint> checkpoints;
   for (const VolumeId volume_id : partition.volume_ids) {
     const VolumeState& volume = state.volumes.at(volume_id);
-    if (const Lsn lsn = volume.get_checkpoint_lsn(); lsn > initial_lsn) {
+    if (const Lsn lsn = volume.get_checkpoint_lsn();
+        is_served_from_store(*volume.config) &&
+        (lsn > initial_lsn || volume.config->was_converted())) {
       checkpoints.push_back(
           {.volume_id = volume_id, .epoch = volume.record.find_epoch(lsn), .lsn = lsn});
     }
@@ -175,7 +179,7 @@ std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& st
   }
   const wire::StoreConfig& store = state.config->store();
   const size_t free_count = list_free_regions(*state.config).size();
-  const size_t spare_count = count_spare_regions(*state.config);
+  const size_t spare_count = count_spare_regions(*state.config) + store.reclaimed_region_count();
   size_t missing_count = spare_count;
   for (const wire::PartitionConfig& partition : store.partitions()) {
     missing_count += partition.missing_region_count();

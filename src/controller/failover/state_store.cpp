@@ -3,6 +3,15 @@
 #include "common/base/check.h"
 
 namespace dyad {
+namespace {
+
+// Only a conversion's switch gives a holder the next epoch.
+bool has_switched_layout(const VolumeState& before, const VolumeState& after) {
+  return after.is_held_by(before.reservation.holder_boot_id) &&
+         after.reservation.epoch == before.reservation.epoch + 1;
+}
+
+}  // namespace
 
 StateStore::StateStore(Reactor& reactor, const EnclosureAccess& access,
                        VersionRange readable_levels, Callback<void(Status)> on_fatal_error)
@@ -57,6 +66,7 @@ Status StateStore::adopt_table(TableUpdate update) {
     const auto previous = state_.volumes.find(volume_id);
     if (previous != state_.volumes.end() && previous->second.is_held_by(boot_id_) &&
         previous->second.reservation.epoch != volume.reservation.epoch &&
+        !has_switched_layout(previous->second, volume) &&
         !released_volume_ids_.contains(volume_id)) {
       return make_error(StatusCode::kAborted, "fenced: the partner took over volume {} at epoch {}",
                         volume_id, volume.reservation.epoch);

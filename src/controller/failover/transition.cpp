@@ -5,6 +5,7 @@
 #include "common/config/volume_edits.h"
 #include "controller/failover/format_plan.h"
 #include "controller/failover/partition_planner.h"
+#include "controller/failover/pool_transition.h"
 
 namespace dyad {
 namespace {
@@ -66,13 +67,31 @@ void add_record_changes(Transition& transition, const RecordEditor& records) {
 }
 
 std::string describe_transition(const Transition& transition) {
-  constexpr std::array<const char*, Transition::step_count> names{
-      "created",        "deleted",           "fenced",           "recovered",
-      "salvaged",       "released",          "evicted",          "cut_over",
-      "handed_over",    "journaling_began",  "journaling_ended", "home_map_enabled",
-      "pool_created",   "pool_half_claimed", "partition_taken",  "partition_handed_over",
-      "region_granted", "region_returned",   "drive_failed",     "rebuild_advanced",
-      "rebuild_ended",  "scrub_ended"};
+  constexpr std::array<const char*, Transition::step_count> names{"created",
+                                                                  "deleted",
+                                                                  "fenced",
+                                                                  "recovered",
+                                                                  "salvaged",
+                                                                  "released",
+                                                                  "evicted",
+                                                                  "cut_over",
+                                                                  "handed_over",
+                                                                  "journaling_began",
+                                                                  "journaling_ended",
+                                                                  "home_map_enabled",
+                                                                  "pool_created",
+                                                                  "pool_half_claimed",
+                                                                  "partition_taken",
+                                                                  "partition_handed_over",
+                                                                  "region_granted",
+                                                                  "region_returned",
+                                                                  "drive_failed",
+                                                                  "rebuild_advanced",
+                                                                  "rebuild_ended",
+                                                                  "scrub_ended",
+                                                                  "cursor_advanced",
+                                                                  "layout_switched",
+                                                                  "conversion_cancelled"};
   std::string text;
   for (size_t step = 0; step < names.size(); ++step) {
     if (transition.volume_counts[step] > 0) {
@@ -100,7 +119,7 @@ Transition plan_failover(const ArrayState& state, const Observations& observatio
   const VolumePlanner planner(state, observations);
   Transition transition{.transaction = {.expected_generation = state.generation}};
   for (const auto& [volume_id, volume] : state.volumes) {
-    const auto step = is_in_store(*volume.config) ? std::nullopt : planner.choose_step(volume);
+    const auto step = has_family(*volume.config) ? std::nullopt : planner.choose_step(volume);
     if (step) {
       planner.add_step(*step, volume, transition);
     }
@@ -118,6 +137,7 @@ Transition plan_config_change(const ArrayState& state, const Observations& obser
   add_config(transition, state, config);
 
   add_partition_reservations(state, observations, config, transition);
+  add_pool_reservations(state, config, transition);
 
   std::set<VolumeId> configured_ids;
   for (const wire::VolumeConfig& volume : config.store().deleted_volumes()) {

@@ -80,6 +80,9 @@ struct Transition {
     rebuild_advanced,
     rebuild_ended,
     scrub_ended,
+    cursor_advanced,
+    layout_switched,
+    conversion_cancelled,
     step_count
   };
 

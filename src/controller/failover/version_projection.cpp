@@ -10,7 +10,7 @@ VersionAssignment make_version_assignment(const ArrayState& state, PartitionId p
   std::vector<VolumeVersions> volumes;
   std::vector<FamilyVersion> retained;
   for (const wire::VolumeConfig* volume : list_stored_volumes(*state.config)) {
-    if (!is_in_store(*volume) || get_partition_id(*state.config, *volume) != partition_id) {
+    if (!has_family(*volume) || get_partition_id(*state.config, *volume) != partition_id) {
       continue;
     }
     volumes.push_back({.volume_id = volume->id(),

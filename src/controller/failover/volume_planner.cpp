@@ -87,6 +87,7 @@ std::optional<Transition::Step> VolumePlanner::choose_step(const VolumeState& vo
       return Transition::handed_over;
     case Milestone::journaling:
       return Transition::journaling_began;
+    case Milestone::copied:  // See conversion_transition.h.
     case Milestone::none:
       break;
   }
@@ -183,7 +184,7 @@ void VolumePlanner::change_mode(VolumeState& volume, VolumeMode mode,
   if (!record.has_journal()) {
     record.journal_start_lsn = progress.commit_lsn + 1;
     record.uses_journal_pool =
-        !is_in_store(*volume.config) &&
+        !is_served_from_store(*volume.config) &&
         progress.is_journaling_to_pool.value_or(should_use_pool(state_, self_.boot_id));
   }
   record.mode = mode;

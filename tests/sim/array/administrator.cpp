@@ -43,7 +43,7 @@ CommandResult Administrator::create_volume(const VolumeOptions& volume) {
         if (status.ok()) {
           wire::VolumeConfig& created = *config.mutable_volumes()->rbegin();
           created.set_name(get_volume_name(*volume_id));
-          created.set_nsid(is_in_store(created) ? *volume_id : created.nsid());
+          created.set_nsid(*volume_id);
         }
         return status;
       },

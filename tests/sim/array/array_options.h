@@ -39,6 +39,7 @@ struct EnclosureOptions {
   Duration max_storage_delay = 1ms;   // Of a sync, a commit or a read that is not cached.
   uint32_t cached_read_percent = 50;  // Of reads, and of writes without FUA, that do not wait.
   uint64_t write_bytes_per_second = 0;
+  uint64_t drive_bytes = simulated_drive_bytes;
   uint16_t max_protocol_version = enclosure_protocol_versions.max;
   // All drives share a disk that writes at this rate in order of arrival, whereas the cap above
   // lets foreground writes pass. 0: unlimited.
@@ -92,6 +93,7 @@ struct ArrayOptions {
   Lsn initial_lsn = 0;
   uint64_t initial_generation = 1;
   uint32_t format_level = offered_format_level;  // The initial one.
+  bool offers_store = false;                     // The firmware can activate `store`.
   // At store_format_level. Volumes may be sparse and much larger than the store.
   StoreSpec store{.drive_bytes = 16 * mib,
                   .geometry = StoreGeometry{.unit_bytes = 32 * kib,

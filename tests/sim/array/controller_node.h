@@ -30,11 +30,8 @@ constexpr const char* store_version = "2.0.0";
 constexpr const char* home_version = "0.3.0";
 
 inline uint32_t get_max_format_level(const std::string& version, const ArrayOptions& options) {
-  if (version == store_version) {
-    return store_format_level;
-  }
-  return version == home_version ? offered_format_level
-                                 : std::max(offered_format_level, options.format_level);
+  const bool offers_store = version == store_version || options.offers_store || options.has_store();
+  return offers_store && version != home_version ? store_format_level : offered_format_level;
 }
 
 inline wire::FirmwareImage make_image(const std::string& version, const ArrayOptions& options) {

@@ -110,7 +110,7 @@ class EnclosureNode::Storage final : public enclosure::Drives,
   }
 
   enclosure::MediaIdentity get_identity() const override {
-    return {node_.media_.state.enclosure_id, simulated_drive_bytes};
+    return {node_.media_.state.enclosure_id, node_.options_.drive_bytes};
   }
 
   const enclosure::InitialDriveState& get_initial_state(uint32_t drive_index) const override {
@@ -456,6 +456,7 @@ EnclosureNode::EnclosureNode(Network& network, const EnclosureOptions& options)
 }
 
 void EnclosureNode::format_drives(const ReservationTransaction& transaction, uint64_t generation) {
+  media_.state.table.drive_bytes = options_.drive_bytes;
   enclosure::apply_update({.generation = generation, .reservations = transaction.updates},
                           media_.state);
 }

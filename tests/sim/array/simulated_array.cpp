@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "common/base/timeouts.h"
+#include "common/config/conversion_edits.h"
 #include "common/config/host_edits.h"
 #include "common/config/record_fields.h"
 #include "common/config/stored_config.h"
@@ -195,6 +196,10 @@ std::string SimulatedArray::find_unsettled_cause() {
         view.generation != enclosure_.get_stored_state().table.generation) {
       return fmt::format("{} reports state={} balanced={} generation={}", name,
                          to_string(view.state), view.balanced, view.generation);
+    }
+    if (has_unfinished_conversion(*view.config) &&
+        !controller.get_agent()->get_status().in_progress) {
+      return "the conversion is unfinished";
     }
     if (const auto status = controller.get_agent()->get_status(); status.in_progress) {
       return fmt::format("the upgrade is in step {}: {}", upgrade::State::Step_Name(status.step),

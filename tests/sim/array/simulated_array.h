@@ -46,8 +46,8 @@ class SimulatedArray {
   Status poll_until(Predicate predicate, Duration timeout);
   // Waits for a trace message, from now on, that contains `text`.
   Status wait_for_message(std::string_view text, Duration timeout = 10s);
-  // Waits until the array is redundant and balanced, has no upgrade in progress, and every host
-  // has all its paths.
+  // Waits until the array is redundant and balanced, has no upgrade or conversion in progress, and
+  // every host has all its paths.
   Status wait_until_settled();
 
   // These three fail with kDeadlineExceeded after 2 s, and leave the request outstanding.

@@ -125,7 +125,8 @@ HostIo Workload::draw_io(VolumeId volume_id, uint64_t size_bytes) {
           : size_bytes;
   io.offset_bytes = round_down(random_.draw_index(region_bytes), alignment_bytes);
   uint64_t max_bytes = random_.draw_percent(60) ? page_bytes : options_.max_length_bytes;
-  if (io.type == OperationType::deallocate && random_.draw_percent(20)) {
+  if (io.type == OperationType::deallocate &&
+      random_.draw_percent(options_.long_deallocation_percent)) {
     max_bytes = size_bytes;
   }
   io.length_bytes = static_cast<uint32_t>(std::min(

@@ -8,8 +8,9 @@ namespace dyad::sim {
 
 struct WorkloadOptions {
   uint32_t read_percent = 40;
-  uint32_t zeroing_percent = 10;  // Of the writes.
-  uint32_t hot_percent = 50;      // The share of requests that start in a volume's hot pages.
+  uint32_t zeroing_percent = 10;            // Of the writes.
+  uint32_t long_deallocation_percent = 20;  // Of the deallocations. They may cover the volume.
+  uint32_t hot_percent = 50;  // The share of requests that start in a volume's hot pages.
   uint32_t hot_page_count = 3;
   uint32_t max_length_bytes = 16 * kib;
   uint32_t random_path_percent = 20;

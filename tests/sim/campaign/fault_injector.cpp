@@ -189,6 +189,7 @@ void FaultInjector::replace_controller() {
     const char* older_version = array_.get_options().format_level >= 3 && random_.draw_percent(50)
                                     ? outdated_version
                                     : "0.9.0";
+    older_version = array_.get_options().offers_store ? home_version : older_version;
     const char* version =
         random_.choose_value({factory_version, factory_version, older_version, "9.0.0"});
     array_.get_controller(*slot).replace_with_spare(version);

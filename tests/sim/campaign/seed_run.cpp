@@ -3,6 +3,7 @@
 #include "sim/array/cluster_workload.h"
 #include "sim/array/home_faults.h"
 #include "sim/array/snapshot_workload.h"
+#include "sim/campaign/conversion_episodes.h"
 #include "sim/campaign/fault_injector.h"
 #include "sim/campaign/full_pool_episode.h"
 #include "sim/campaign/journal_episodes.h"
@@ -150,6 +151,17 @@ WorkloadOptions draw_mixed_workload_options(Random& random) {
   return options;
 }
 
+// Long deallocations would leave a conversion little to copy.
+WorkloadOptions choose_workload_options(SimulatedArray& array, bool has_mixed_traffic) {
+  Random& random = array.get_simulation().get_random();
+  WorkloadOptions options =
+      has_mixed_traffic ? draw_mixed_workload_options(random) : draw_workload_options(random);
+  if (array.get_options().offers_store) {
+    options.long_deallocation_percent = random.choose_value({0U, 2U, 20U});
+  }
+  return options;
+}
+
 void trace_options(SimulatedArray& array) {
   const ArrayOptions& options = array.get_options();
   array.get_simulation().trace_detail(
@@ -159,7 +171,7 @@ void trace_options(SimulatedArray& array) {
       options.enclosure.write_bytes_per_second, options.enclosure.max_storage_delay / 1us,
       options.network.max_delay / 1us, options.network.delay_spike_permille,
       options.network.window_bytes);
-  if (options.has_store()) {
+  if (options.has_store() || options.offers_store) {
     array.get_simulation().trace_event("{}", describe_store(options.store));
   }
 }
@@ -169,8 +181,7 @@ class SeedRun {
   SeedRun(SimulatedArray& array, bool has_mixed_traffic)
       : array_(array),
         random_(array.get_simulation().get_random()),
-        workload_(array, has_mixed_traffic ? draw_mixed_workload_options(random_)
-                                           : draw_workload_options(random_)),
+        workload_(array, choose_workload_options(array, has_mixed_traffic)),
         injector_(array, workload_) {
     if (array.get_options().cluster_host_count > 0) {
       cluster_.emplace(array, 200ms);
@@ -190,7 +201,13 @@ class SeedRun {
 
   Status run_episodes() {
     RETURN_IF_ERROR(injector_.heal());
-    for (uint32_t count = random_.draw_between(2, 4); count > 0; --count) {
+    if (array_.get_options().offers_store) {
+      RETURN_IF_ERROR(random_.draw_percent(75) ? workload_.write_all_volumes() : Status());
+      RETURN_IF_ERROR(run_conversion_episodes(
+          array_, administrator_, [this](const auto& start) { return run_episode(start); }));
+    }
+    for (uint32_t count = random_.draw_between(2, 4);
+         count > 0 && !array_.get_options().offers_store; --count) {
       RETURN_IF_ERROR(run_episode());
     }
     // A controller that boots on the wrong files exits, so no other fault is concurrent.
@@ -200,8 +217,11 @@ class SeedRun {
                                                    paused_slots[random_.draw_between(0, 3)]));
       RETURN_IF_ERROR(injector_.heal());
     }
-    RETURN_IF_ERROR(has_store() ? run_store_episodes() : run_home_episodes());
-    RETURN_IF_ERROR(run_journal_episodes());
+    // These episodes depend on the layout.
+    if (!array_.get_options().offers_store) {
+      RETURN_IF_ERROR(has_store() ? run_store_episodes() : run_home_episodes());
+      RETURN_IF_ERROR(run_journal_episodes());
+    }
     if (random_.draw_percent(20)) {
       RETURN_IF_ERROR(run_corruption_episode());
     }
@@ -242,11 +262,15 @@ class SeedRun {
                : Status();
   }
 
-  Status run_episode() {
+  // `start_operation` runs under load, before the faults.
+  Status run_episode(const std::function<void()>& start_operation = nullptr) {
     workload_.start();
     workload_.start_burst(random_.choose_value({20U, 60U, 60U, 300U}));
     RETURN_IF_ERROR(array_.run_for(random_.draw_duration(500us, 100ms)));
-    if (std::exchange(needs_activation_, false)) {
+    if (start_operation) {
+      start_operation();
+      RETURN_IF_ERROR(wait_for_next_fault());
+    } else if (std::exchange(needs_activation_, false)) {
       administrator_.start_activation();
     }
     for (uint32_t count = random_.draw_between(1, 6); count > 0; --count) {
@@ -412,6 +436,9 @@ SeedResult run_seed(uint64_t seed, const SeedKind& kind, TraceLevel trace_level)
   options.seed = seed;
   if (kind.has_store) {
     draw_store_options(option_random, kind.has_mixed_traffic, options);
+  }
+  if (kind.has_conversion) {
+    draw_conversion_options(option_random, options);
   }
   options.allows_overload = true;
   options.trace_level = trace_level;

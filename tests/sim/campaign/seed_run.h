@@ -13,6 +13,8 @@ struct SeedKind {
   bool has_mixed_traffic = false;
   // The array has format level 4. Otherwise the seed draws a lower level.
   bool has_store = false;
+  // With `has_store`: the array begins below level 4, and is converted to it and back.
+  bool has_conversion = false;
 };
 
 struct SeedResult {

@@ -9,7 +9,8 @@ namespace dyad::sim {
 
 // An array whose workload has not started. It prints its trace if the test fails.
 struct IdleScenario {
-  explicit IdleScenario(ArrayOptions options) : array(std::move(options)) {}
+  explicit IdleScenario(ArrayOptions options, const WorkloadOptions& workload_options = {})
+      : array(std::move(options)), workload(array, workload_options) {}
 
   ~IdleScenario() {
     if (testing::Test::HasFailure()) {
@@ -70,7 +71,7 @@ struct IdleScenario {
   }
 
   SimulatedArray array;
-  Workload workload{array};
+  Workload workload;
   Administrator administrator{array, workload};
   ControllerNode& a = array.get_controller(Slot::a);
   ControllerNode& b = array.get_controller(Slot::b);

@@ -31,6 +31,7 @@ ShardReport& ShardReport::operator+=(const ShardReport& other) {
   store_counters += other.store_counters;
   has_interrupted_forwards |= other.has_interrupted_forwards;
   wait_times += other.wait_times;
+  converted_bytes += other.converted_bytes;
   partitions.insert(partitions.end(), other.partitions.begin(), other.partitions.end());
   for (size_t cause = 0; cause < drive_cause_count; ++cause) {
     store_traffic[cause].read_count += other.store_traffic[cause].read_count;

@@ -34,11 +34,21 @@ struct StorePlacement {
   bool operator==(const StorePlacement&) const = default;
 };
 
+// The volume is being copied to its other layout (docs/conversion.md).
+struct ConversionAssignment {
+  std::optional<StorePlacement> store;  // The target. Without a value, that is the extents.
+  bool is_cancelled = false;
+  bool may_advance = false;  // The cursor, and then the switch. Records are followed in any case.
+};
+
 struct VolumeAssignment {
   DriveTarget target;
-  // With a value, the volume has no extents, `home_format` or `journal_pool`. It then has the role
-  // `owner` only together with a PartitionAssignment of its partition (rule S1).
+  // With a value, the volume has no `journal_pool`, and extents only as the target of a conversion.
+  // With either placement, it has the role `owner` only together with a PartitionAssignment of its
+  // partition (rule S1).
   std::optional<StorePlacement> store;
+  std::optional<ConversionAssignment> conversion;
+  bool should_measure_data = false;  // It has a map, and space for its conversion may be short.
   HomeFormat home_format;
   uint32_t volume_index = 0;
   Lsn checkpoint_lsn = 0;
@@ -73,6 +83,13 @@ enum class Milestone : uint8_t {
   in_sync,          // Both caches hold every live committed record, and commits wait for both.
   journaling,       // The volume is `mirrored`, and commits also wait for the journal.
   drained,          // Every record is committed, and no request will start.
+  copied,           // The same, and the conversion's target has everything. The log is empty.
+};
+
+struct ConversionProgress {
+  uint64_t cursor = 0;                    // See RecoveryRecord::conversion_cursor.
+  bool has_failed = false;                // It must be cancelled.
+  std::optional<uint64_t> written_bytes;  // An estimate, with should_measure_data.
 };
 
 struct VolumeProgress {
@@ -85,6 +102,7 @@ struct VolumeProgress {
   uint32_t record_format_level = 0;  // See ArrayView.
   bool can_enable_home_map = false;  // This controller serves it, and it has metadata extents.
   std::optional<bool> is_journaling_to_pool;  // Empty unless the journal is active.
+  ConversionProgress conversion;
 };
 
 // See wire::ControllerReport.
@@ -121,6 +139,7 @@ struct ShardReport {
   DriveTrafficByCause store_traffic{};        // Since the boot.
   StoreCounters store_counters;               // Since the boot.
   WaitTimes wait_times;                       // Since the boot.
+  uint64_t converted_bytes = 0;               // Since the boot.
   bool has_interrupted_forwards = false;      // They may have queries for OutcomeMessages.
 
   ShardReport& operator+=(const ShardReport& other);

@@ -30,6 +30,10 @@ struct Tuning {
   Duration drive_scrub_interval = 30s;
   // The size of a slice of the CleanupQueue: about 100 us.
   uint32_t cleanup_step_count = 1024;
+  // How often conversions store their cursors. A takeover repeats this much of each.
+  Duration conversion_cursor_interval = 1s;
+  // Of each volume's copy. Tests set it, so that small volumes take many batches. 0: no limit.
+  uint64_t max_conversion_bytes_per_second = 0;
 };
 
 }  // namespace dyad

@@ -14,6 +14,7 @@
 #include "controller/datapath/backing_store/store_reader.h"
 #include "controller/datapath/backing_store/store_writer.h"
 #include "controller/datapath/backing_store/version_store.h"
+#include "controller/datapath/backing_store/volume_copy.h"
 #include "controller/datapath/drive_io/drive_queue.h"
 
 namespace dyad {
@@ -52,6 +53,7 @@ class BackingStore {
   virtual std::unique_ptr<StoreWriter> create_writer(DriveCompletionHandler& handler) = 0;
   // Returns null if the store has no snapshots. The result does not change.
   virtual VersionStore* get_version_store() { return nullptr; }
+  virtual std::unique_ptr<CopySource> create_copy_source() = 0;
 
   // Call it before records with sectors are appended, in the same callback (rule S9). It is cheap,
   // and an `available` that no append follows costs nothing. Discards need no call.

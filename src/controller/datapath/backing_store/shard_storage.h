@@ -38,6 +38,9 @@ class ShardStorage {
   virtual std::unique_ptr<VolumeStorage> open_volume(VolumeLog& log,
                                                      const VolumeAssignment& assignment,
                                                      std::function<void()> on_progress) = 0;
+  // For the owner of a volume whose assignment has a conversion. The same lifetimes apply.
+  virtual std::unique_ptr<CopyTarget> open_copy_target(VolumeLog& log,
+                                                       const VolumeAssignment& assignment) = 0;
 
   // The shard calls the next three in this order, for each set of assignments. The first runs only
   // if volumes have left the directory, and the last when all volumes have their new assignments.

@@ -97,6 +97,14 @@ class VolumeLog {
   bool is_backfilling() const { return is_backfilling_; }
 
   void commit_through(Lsn lsn);
+  // Destage calls it before each checkpoint, with what it has made durable. It returns how far the
+  // checkpoint may go, which is less only in a conversion.
+  Lsn limit_checkpoint(Lsn destaged_lsn) {
+    return std::min(destaged_lsn_ = destaged_lsn, checkpoint_limit_);
+  }
+  Lsn get_destaged_lsn() const { return std::max(destaged_lsn_, checkpoint_lsn_); }
+  Lsn get_checkpoint_limit() const { return checkpoint_limit_; }
+  void set_checkpoint_limit(Lsn lsn) { checkpoint_limit_ = lsn; }
   // `lsn` must be a persisted checkpoint_lsn (safety rule 3).
   void release_through(Lsn lsn);
   // Releases every record, and leaves the volume's entry in the cache file to its next user.
@@ -232,6 +240,8 @@ class VolumeLog {
   CachedRecord* last_committed_ = nullptr;
   CachedRecord* last_inserted_ = nullptr;
   Lsn checkpoint_lsn_ = 0;
+  Lsn destaged_lsn_ = 0;
+  Lsn checkpoint_limit_ = UINT64_MAX;
   Lsn commit_lsn_ = 0;
   Lsn withheld_lsn_ = UINT64_MAX;
   Lsn last_zero_range_lsn_ = 0;

@@ -1,5 +1,6 @@
 #include "controller/datapath/home/home_backing_store.h"
 
+#include "controller/datapath/home/home_copy.h"
 #include "controller/datapath/home/home_reader.h"
 #include "controller/datapath/home/home_writer.h"
 
@@ -17,6 +18,10 @@ std::unique_ptr<StoreReader> HomeBackingStore::create_reader(StoreReadHandler& h
 
 std::unique_ptr<StoreWriter> HomeBackingStore::create_writer(DriveCompletionHandler& handler) {
   return std::make_unique<HomeWriter>(home_, handler);
+}
+
+std::unique_ptr<CopySource> HomeBackingStore::create_copy_source() {
+  return create_home_copy_source(home_);
 }
 
 StoreStatus HomeBackingStore::get_status() const {

@@ -15,6 +15,7 @@ class HomeBackingStore final : public BackingStore {
   void follow_assignment() override { home_.update_format(); }
   std::unique_ptr<StoreReader> create_reader(StoreReadHandler& handler) override;
   std::unique_ptr<StoreWriter> create_writer(DriveCompletionHandler& handler) override;
+  std::unique_ptr<CopySource> create_copy_source() override;
   void set_destage_goal(const DestageGoal& goal) override { destager_.set_goal(goal); }
   DestageHealth get_destage_health() const override { return destager_.get_health(); }
   StoreStatus get_status() const override;

@@ -50,7 +50,7 @@ bool HomeMaintenance::report_suspect_page(uint64_t page_index, PageState state) 
 }
 
 void HomeMaintenance::schedule_step() {
-  if (!runner_.is_running()) {
+  if (!runner_.is_running() && !home_.is_copy_target()) {
     timer_->start({});
   }
 }

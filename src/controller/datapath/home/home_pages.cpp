@@ -91,4 +91,12 @@ Task<DriveStatus> HomePages::read_data() {
   co_return DriveStatus::ok;
 }
 
+bool confirm_bad_page(HomeStore& home, const HomePages::Page& page) {
+  PageMetadata& metadata = home.get_metadata();
+  const uint64_t table_address = round_down(metadata.get_entry_address(page.index), sector_bytes);
+  return metadata.get_io().get_bad_sectors().confirm_bad_block(
+      page.is_data_unreadable ? StoredBlock{StoredBlock::data, page.index * page_bytes}
+                              : StoredBlock{StoredBlock::metadata, table_address});
+}
+
 }  // namespace dyad

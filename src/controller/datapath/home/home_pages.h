@@ -37,4 +37,7 @@ class HomePages {
   std::vector<Page> pages_;
 };
 
+// Returns false if the unreadable `page` may be so only because its drive has an outage.
+bool confirm_bad_page(HomeStore& home, const HomePages::Page& page);
+
 }  // namespace dyad

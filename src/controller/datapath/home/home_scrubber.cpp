@@ -231,11 +231,7 @@ Task<DriveStatus> HomeScrubber::update_locked_pages(PageRange pages) {
 
 // Returns false if the page may be unreadable only because its drive has an outage.
 bool HomeScrubber::report_bad_page(const HomePages::Page& page) {
-  PageMetadata& metadata = home_.get_metadata();
-  const uint64_t table_address = round_down(metadata.get_entry_address(page.index), sector_bytes);
-  const bool is_bad = metadata.get_io().get_bad_sectors().confirm_bad_block(
-      page.is_data_unreadable ? StoredBlock{StoredBlock::data, page.index * page_bytes}
-                              : StoredBlock{StoredBlock::metadata, table_address});
+  const bool is_bad = confirm_bad_page(home_, page);
   if (is_bad) {
     home_.get_lost_pages().add_pages({page.index, page.index + 1});
   }

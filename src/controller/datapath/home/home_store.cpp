@@ -8,11 +8,12 @@
 namespace dyad {
 
 HomeStore::HomeStore(HomeContext& context, const VolumeLog& log, const DriveTarget& target,
-                     const HomeFormat& format)
+                     const HomeFormat& format, HomeUse use)
     : context_(context),
       log_(log),
       target_(target),
       format_(format),
+      use_(use),
       lost_pages_(target.volume_id) {
   update_format();
 }
@@ -48,6 +49,9 @@ void HomeStore::on_sector_loaded() {
 void HomeStore::note_change(PageRange pages) {
   for (HomeReader* reader : readers_) {
     reader->note_change(pages);
+  }
+  for (ChangeWatch* watch : watches_) {
+    watch->note_change(pages);
   }
 }
 

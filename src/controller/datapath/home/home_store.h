@@ -8,6 +8,8 @@
 // - Maintenance changes a page only while no batch has it, and no batch takes it meanwhile.
 #pragma once
 
+#include <bitset>
+
 #include "controller/datapath/assignment/home_format.h"
 #include "controller/datapath/backing_store/lost_pages.h"
 #include "controller/datapath/cache/volume_log.h"
@@ -20,10 +22,38 @@ class HomeMaintenance;
 class HomeReader;
 class WriteLists;
 
+// A copy's target has torn and missing pages that no record covers, so it gets no maintenance.
+enum class HomeUse : uint8_t { served, copy_target };
+
 class HomeStore final : private MetadataObserver {
  public:
+  // Records which of up to 64 pages change while it exists.
+  class ChangeWatch {
+   public:
+    ChangeWatch(HomeStore& home, PageRange pages) : home_(home), pages_(pages) {
+      home_.watches_.push_back(this);
+    }
+    ChangeWatch(const ChangeWatch&) = delete;
+    ChangeWatch& operator=(const ChangeWatch&) = delete;
+    ~ChangeWatch() { std::erase(home_.watches_, this); }
+
+    void note_change(PageRange pages) {
+      for (pages = pages.intersect(pages_); !pages.empty(); ++pages.first) {
+        changed_pages_.set(pages.first - pages_.first);
+      }
+    }
+    bool has_changed(uint64_t page_index) const {
+      return changed_pages_[page_index - pages_.first];
+    }
+
+   private:
+    HomeStore& home_;
+    const PageRange pages_;
+    std::bitset<pages_per_stripe_unit> changed_pages_;
+  };
+
   HomeStore(HomeContext& context, const VolumeLog& log, const DriveTarget& target,
-            const HomeFormat& format);
+            const HomeFormat& format, HomeUse use = HomeUse::served);
   ~HomeStore() override;
 
   // Follows a change of the target or the format.
@@ -32,6 +62,7 @@ class HomeStore final : private MetadataObserver {
     return format_.map_state == HomeMapState::added || format_.map_state == HomeMapState::original;
   }
 
+  bool is_copy_target() const { return use_ == HomeUse::copy_target; }
   HomeContext& get_context() const { return context_; }
   const VolumeLog& get_log() const { return log_; }
   const DriveTarget& get_target() const { return target_; }
@@ -68,9 +99,11 @@ class HomeStore final : private MetadataObserver {
   const VolumeLog& log_;
   const DriveTarget& target_;
   const HomeFormat& format_;
+  const HomeUse use_;
   LostPages lost_pages_;
   PageRange locked_pages_;
   std::vector<HomeReader*> readers_;
+  std::vector<ChangeWatch*> watches_;
   std::vector<const HomeBatch*> batches_;
   uint32_t plain_command_count_ = 0;  // Of write-throughs that began without metadata.
   bool has_write_ended_ = false;      // Since run_locked last looked.

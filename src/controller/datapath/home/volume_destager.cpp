@@ -187,8 +187,9 @@ void VolumeDestager::continue_checkpoint() {
     commit_runner_.start_task(home_.get_context(), closed_batch_->commit(write_loss_count_),
                               [this](DriveStatus status) { finish_commit(status); });
   }
-  if (durable_lsn_ > log_.get_checkpoint_lsn() && !checkpoint_runner_.is_running()) {
-    checkpoint_runner_.start_task(home_.get_context(), persist_checkpoint(durable_lsn_),
+  if (const Lsn lsn = log_.limit_checkpoint(durable_lsn_);
+      lsn > log_.get_checkpoint_lsn() && !checkpoint_runner_.is_running()) {
+    checkpoint_runner_.start_task(home_.get_context(), persist_checkpoint(lsn),
                                   [this](DriveStatus status) { handle_progress(status); });
   }
 }

@@ -1,5 +1,6 @@
 #include "controller/datapath/home_storage/home_shard_storage.h"
 
+#include "controller/datapath/home/home_copy.h"
 #include "controller/datapath/home_storage/home_volume_storage.h"
 
 namespace dyad {
@@ -66,6 +67,11 @@ std::unique_ptr<VolumeStorage> HomeShardStorage::open_volume(VolumeLog& log,
                                                              std::function<void()> on_progress) {
   return std::make_unique<HomeVolumeStorage>(home_, resources_.destage, pool_, log, assignment,
                                              std::move(on_progress));
+}
+
+std::unique_ptr<CopyTarget> HomeShardStorage::open_copy_target(VolumeLog& log,
+                                                               const VolumeAssignment& assignment) {
+  return create_home_copy_target(home_, log, assignment);
 }
 
 void HomeShardStorage::note_deleted_volumes() {

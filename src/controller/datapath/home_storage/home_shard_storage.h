@@ -32,6 +32,8 @@ class HomeShardStorage final : public ShardStorage {
 
   std::unique_ptr<VolumeStorage> open_volume(VolumeLog& log, const VolumeAssignment& assignment,
                                              std::function<void()> on_progress) override;
+  std::unique_ptr<CopyTarget> open_copy_target(VolumeLog& log,
+                                               const VolumeAssignment& assignment) override;
   void note_deleted_volumes() override;
   void prepare_assignments(std::span<const VolumeAssignment> assignments) override;
   void finish_assignments() override;

@@ -156,15 +156,24 @@ void PartitionShardStorage::find_lost_ranges(LostRangeQuery query) {
 
 std::unique_ptr<VolumeStorage> PartitionShardStorage::open_volume(
     VolumeLog& log, const VolumeAssignment& assignment, std::function<void()> on_progress) {
-  const auto partition =
-      std::ranges::find(partitions_, assignment.store.value().partition_id,
-                        [](const auto& candidate) { return candidate->store.get_assignment().id; });
-  CHECK(partition != partitions_.end());
   // A checkpoint frees the cache, so its marker must not queue behind the next stripes.
   auto marker = std::make_unique<EnclosureVolumeMarker>(
       resources_.foreground_drives, assignment.target, assignment.store->partition_id);
-  return (*partition)
-      ->store.open_volume(log, assignment, std::move(marker), std::move(on_progress));
+  return get_partition(assignment.store->partition_id)
+      .open_volume(log, assignment, std::move(marker), std::move(on_progress));
+}
+
+std::unique_ptr<CopyTarget> PartitionShardStorage::open_copy_target(
+    VolumeLog& log, const VolumeAssignment& assignment) {
+  return get_partition(assignment.conversion.value().store.value().partition_id)
+      .open_copy_target(log, assignment);
+}
+
+PartitionStore& PartitionShardStorage::get_partition(PartitionId id) const {
+  const auto partition = std::ranges::find(
+      partitions_, id, [](const auto& candidate) { return candidate->store.get_assignment().id; });
+  CHECK(partition != partitions_.end());
+  return (*partition)->store;
 }
 
 JournalPressure PartitionShardStorage::get_journal_pressure() const {

@@ -41,6 +41,8 @@ class PartitionShardStorage final : public ShardStorage {
 
   std::unique_ptr<VolumeStorage> open_volume(VolumeLog& log, const VolumeAssignment& assignment,
                                              std::function<void()> on_progress) override;
+  std::unique_ptr<CopyTarget> open_copy_target(VolumeLog& log,
+                                               const VolumeAssignment& assignment) override;
   void note_deleted_volumes() override {}
   void prepare_assignments(std::span<const VolumeAssignment> /*assignments*/) override {}
   void finish_assignments() override;
@@ -55,6 +57,7 @@ class PartitionShardStorage final : public ShardStorage {
   struct Partition;
 
   std::unique_ptr<Partition> open_partition(PartitionAssignment assignment);
+  PartitionStore& get_partition(PartitionId id) const;
 
   const Resources resources_;
   const PartitionSettings settings_;

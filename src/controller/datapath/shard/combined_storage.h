@@ -15,6 +15,10 @@ class CombinedStorage final : public ShardStorage {
     return (assignment.store ? partitions_ : home_)
         .open_volume(log, assignment, std::move(on_progress));
   }
+  std::unique_ptr<CopyTarget> open_copy_target(VolumeLog& log,
+                                               const VolumeAssignment& assignment) override {
+    return (assignment.store ? home_ : partitions_).open_copy_target(log, assignment);
+  }
 
   void note_deleted_volumes() override { call_both(&ShardStorage::note_deleted_volumes); }
   void prepare_assignments(std::span<const VolumeAssignment> assignments) override {

@@ -52,6 +52,7 @@ Shard::Shard(Reactor& reactor, const ShardOptions& options, uint32_t shard_index
                          options, [this] { events_.on_milestone(); }) {
   start_cleanup_slice();
   context_.store_reservations = std::move(events_.store_reservations);
+  context_.open_copy_target = std::bind_front(&ShardStorage::open_copy_target, &storage_);
   context_.foreground_drives.set_request_byte_limit(uint64_t{2} * options.transfer_limit_bytes);
 }
 
@@ -158,6 +159,7 @@ ShardReport Shard::make_report() {
   ShardReport report{.statistics = totals_, .wait_times = wait_times_};
   report.statistics.full_journal_pool_count = storage_.is_journal_full() ? 1 : 0;
   report.statistics.preallocating_shard_count = storage_.is_preallocating() ? 1 : 0;
+  report.converted_bytes = context_.converted_bytes;
   report.has_interrupted_forwards = forwarder_.has_interrupted_requests();
   partition_storage_.add_to_report(report);
   if (context_.link != nullptr) {

@@ -1,1 +1,1 @@
-dyad_add_module(volume DEPENDS dyad_destage dyad_forwarding)
+dyad_add_module(volume DEPENDS dyad_conversion dyad_destage dyad_forwarding)

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "controller/datapath/assignment/assignment.h"
 #include "controller/datapath/assignment/shard_options.h"
-#include "controller/datapath/assignment/volume_policy.h"
+#include "controller/datapath/backing_store/volume_copy.h"
 #include "controller/datapath/cache/shard_cache.h"
 #include "controller/datapath/destage/destage_scheduler.h"
 #include "controller/datapath/drive_io/drive_queue.h"
@@ -39,8 +40,12 @@ struct ShardContext {
   // Cache hits that wait for the answer to a probe, oldest first.
   RequestList unconfirmed_reads;
   Callback<void(ReservationChange)> store_reservations;
-  size_t damaged_load_count = 0;    // See RecordLoader.
-  size_t loading_volume_count = 0;  // Whose RecordLoader has background loads left.
+  // See ShardStorage::open_copy_target.
+  Callback<std::unique_ptr<CopyTarget>(VolumeLog&, const VolumeAssignment&)> open_copy_target;
+  uint64_t converted_bytes = 0;                   // That conversions' cursors have read.
+  TimePoint next_sample_time = TimePoint::min();  // See WrittenDataMeter.
+  size_t damaged_load_count = 0;                  // See RecordLoader.
+  size_t loading_volume_count = 0;                // Whose RecordLoader has background loads left.
 
   ForwardingContext get_forwarding_context() { return {reactor, options, link, seniority}; }
   // Call it when `request` needs no further check for safety rule 12.

@@ -315,8 +315,10 @@ Milestone Volume::get_milestone() const {
     return takeover_->get_milestone();
   }
   const Milestone milestone = owner_ != nullptr ? owner_->get_milestone() : Milestone::none;
-  return milestone == Milestone::drained && queue_.has_started_write() ? Milestone::none
-                                                                       : milestone;
+  return (milestone == Milestone::drained || milestone == Milestone::copied) &&
+                 queue_.has_started_write()
+             ? Milestone::none
+             : milestone;
 }
 
 VolumeProgress Volume::get_progress() const {
@@ -334,6 +336,9 @@ VolumeProgress Volume::get_progress() const {
   if (takeover_ != nullptr || owner_ != nullptr) {
     progress.is_journaling_to_pool =
         (owner_ != nullptr ? owner_->get_journal() : takeover_->get_journal()).is_in_pool();
+  }
+  if (owner_ != nullptr) {
+    progress.conversion = owner_->get_conversion_progress();
   }
   return progress;
 }

@@ -76,6 +76,7 @@ void VolumeOwner::apply_mode() {
   if (barrier_gate_) {
     barrier_gate_->follow_store();
   }
+  follow_conversion();
   if (const uint64_t generation = assignment_.policy.revocations.get_last_generation();
       std::exchange(barrier_generation_, generation) != generation) {
     barrier_lsn_ = log_.get_last_lsn();
@@ -95,6 +96,45 @@ void VolumeOwner::apply_mode() {
     // A closed link alone does not release the sender: a cutover might still have been persisted.
     sender_.reset();
   }
+}
+
+void VolumeOwner::follow_conversion() {
+  if (!assignment_.should_measure_data) {
+    meter_.reset();
+  } else if (meter_ == nullptr) {
+    meter_ = std::make_unique<WrittenDataMeter>(
+        shard_.reactor, assignment_.target, store_->create_copy_source(), shard_.next_sample_time);
+  }
+  if (!assignment_.conversion) {
+    conversion_.reset();
+    return;
+  }
+  if (conversion_ == nullptr) {
+    conversion_ = std::make_unique<VolumeConversion>(
+        VolumeConversion::Services{
+            .shard = {shard_.reactor, shard_.resources.get_background_jobs(),
+                      shard_.converted_bytes,
+                      shard_.options.tuning.max_conversion_bytes_per_second},
+            .store = *store_,
+            .open_target = [this] { return shard_.open_copy_target(log_, assignment_); },
+            .has_write_through = [this] { return !write_through_.get_requests().empty(); },
+            .is_idle = [this] { return are_requests_idle(); },
+            .on_progress = on_progress_},
+        log_, assignment_);
+  }
+  conversion_->follow_assignment();
+}
+
+ConversionProgress VolumeOwner::get_conversion_progress() const {
+  ConversionProgress progress =
+      conversion_ != nullptr ? conversion_->get_progress() : ConversionProgress();
+  progress.written_bytes = meter_ != nullptr ? meter_->get_written_bytes() : std::nullopt;
+  return progress;
+}
+
+bool VolumeOwner::are_requests_idle() const {
+  return log_.get_commit_lsn() == log_.get_last_lsn() && reads_.is_idle() &&
+         (shared_access_ == nullptr || shared_access_->is_idle());
 }
 
 Status VolumeOwner::attach_partner(Lsn partner_lsn) {
@@ -160,6 +200,10 @@ Admission VolumeOwner::admit_write(const WriteGrant& grant) {
     shard_.seniority.remember_request(request, status);
     complete_request(queued_writes_.pop_front(), status);
     return Admission::dequeued;
+  }
+  if (conversion_ != nullptr && conversion_->get_gate().holds_writes() &&
+      !has_started_slices(request)) {
+    return Admission::blocked;
   }
   if (overlaps_any(write_through_.get_requests(), request)) {
     request.progress.requires_record = true;  // The block is hot, so it belongs in the cache.
@@ -328,8 +372,9 @@ GhostVerdict VolumeOwner::check_ghost(const IoRequest& request, TimePoint proof_
 }
 
 bool VolumeOwner::can_write_through(const IoRequest& request) const {
-  if (is_partner_required() || !shard_.options.tuning.solo_write_through ||
-      !write_through_.can_start(request) || reads_.conflicts_with(request)) {
+  if (is_partner_required() || conversion_ != nullptr ||
+      !shard_.options.tuning.solo_write_through || !write_through_.can_start(request) ||
+      reads_.conflicts_with(request)) {
     return false;
   }
   if (!write_through_.is_preferred(request) && !shard_.cache.frames.is_exhausted() &&
@@ -529,6 +574,9 @@ bool VolumeOwner::tick(bool may_trim) {
   } else {
     stall_check_end_time_.reset();
   }
+  if (conversion_ != nullptr && conversion_->get_gate().is_draining()) {
+    urgent_lsn = log_.get_last_lsn();
+  }
   store_->set_destage_goal({.urgent_lsn = urgent_lsn,
                             .single_copy_lsn = journal_->get_single_copy_lsn(),
                             .is_partner_attached = is_partner_attached()});
@@ -575,10 +623,10 @@ Milestone VolumeOwner::get_milestone() const {
   if (get_mode() == VolumeMode::mirrored && journal_->is_active()) {
     return Milestone::journaling;
   }
-  const bool is_drained = assignment_.should_hand_over &&
-                          log_.get_commit_lsn() == log_.get_last_lsn() && reads_.is_idle() &&
-                          (shared_access_ == nullptr || shared_access_->is_idle());
-  return is_drained ? Milestone::drained : Milestone::none;
+  if (conversion_ != nullptr && conversion_->get_gate().is_closed() && are_requests_idle()) {
+    return Milestone::copied;
+  }
+  return assignment_.should_hand_over && are_requests_idle() ? Milestone::drained : Milestone::none;
 }
 
 CacheStatistics VolumeOwner::get_statistics() const {

@@ -8,6 +8,8 @@
 
 #include <deque>
 
+#include "controller/datapath/conversion/volume_conversion.h"
+#include "controller/datapath/conversion/written_data_meter.h"
 #include "controller/datapath/forwarding/announcement_gate.h"
 #include "controller/datapath/mirror/mirror_sender.h"
 #include "controller/datapath/volume/barrier_gate.h"
@@ -37,7 +39,8 @@ class VolumeOwner {
   BarrierGate* get_barrier_gate() { return barrier_gate_ ? &*barrier_gate_ : nullptr; }
 
   bool is_accepting_requests() const {
-    return !assignment_.should_hand_over && !is_restoring() && can_add_records();
+    return !assignment_.should_hand_over && !is_restoring() && can_add_records() &&
+           !(conversion_ != nullptr && conversion_->get_gate().holds_reads());
   }
   bool is_restoring() const { return barrier_gate_ && barrier_gate_->is_restoring(); }
   bool is_holding_writes() const { return barrier_gate_ && barrier_gate_->is_holding_writes(); }
@@ -74,11 +77,14 @@ class VolumeOwner {
 
   Milestone get_milestone() const;
   CacheStatistics get_statistics() const;
+  ConversionProgress get_conversion_progress() const;
 
   void check_invariants() const;
 
  private:
   void apply_mode();
+  void follow_conversion();
+  bool are_requests_idle() const;
   VolumeMode get_mode() const { return assignment_.record.mode; }
   bool is_partner_required() const {
     return get_mode() != VolumeMode::solo || (sender_ && sender_->is_required_for_commit());
@@ -149,6 +155,8 @@ class VolumeOwner {
   RecordRewriter rewriter_{log_, assignment_};
   std::unique_ptr<SharedAccess> shared_access_;
   std::optional<BarrierGate> barrier_gate_;
+  std::unique_ptr<VolumeConversion> conversion_;
+  std::unique_ptr<WrittenDataMeter> meter_;
 };
 
 }  // namespace dyad

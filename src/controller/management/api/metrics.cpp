@@ -10,6 +10,7 @@
 #include "common/base/limits.h"
 #include "common/base/recent_log.h"
 #include "controller/control_plane/drive_health.h"
+#include "controller/management/api/conversion.h"
 #include "controller/management/api/health.h"
 #include "controller/management/api/pool.h"
 #include "controller/management/api/warnings.h"
@@ -239,20 +240,31 @@ void add_pool_metrics(MetricWriter& writer, const ArrayView& view) {
              std::mem_fn(&Traffic::read_bytes), std::mem_fn(&Traffic::write_bytes));
 }
 
-// A figure has no sample without a rebuild, or while it is unknown.
-void add_rebuild_metrics(MetricWriter& writer, const ArrayView& view) {
+// A figure has no sample without `progress`, or while it is unknown.
+void add_copy_metrics(MetricWriter& writer, std::string_view name, const Json& progress) {
+  for (const auto& [key, help] :
+       {std::pair("remaining_bytes", "Data that the {} has yet to copy."),
+        std::pair("bytes_per_second", "Mean rate of the {}."),
+        std::pair("eta_seconds", "Remaining duration of the {} at its mean rate.")}) {
+    writer.begin_family(fmt::format("pool_{}_{}", name, key),
+                        fmt::format(fmt::runtime(help), name));
+    if (!progress.is_null() && !progress.at(key).is_null()) {
+      writer.add_sample("", progress.at(key).get<double>());
+    }
+  }
+}
+
+void add_progress_metrics(MetricWriter& writer, const ArrayView& view) {
   const Json rebuild = describe_rebuild(view);
   writer.add_metric("pool_rebuilding", "1 until a rebuild has restored the protection.",
                     !rebuild.is_null());
-  for (const auto& [key, help] :
-       {std::pair("remaining_bytes", "Data that the rebuild has yet to copy."),
-        std::pair("bytes_per_second", "Mean rate of the rebuild."),
-        std::pair("eta_seconds", "Remaining duration of the rebuild at its mean rate.")}) {
-    writer.begin_family(fmt::format("pool_rebuild_{}", key), help);
-    if (!rebuild.is_null() && !rebuild.at(key).is_null()) {
-      writer.add_sample("", rebuild.at(key).get<double>());
-    }
-  }
+  add_copy_metrics(writer, "rebuild", rebuild);
+  const Json conversion = describe_conversion(view);
+  writer.add_metric("pool_converting", "1 until each volume has the layout of the format level.",
+                    !conversion.is_null());
+  writer.add_metric("pool_unconverted_bytes", "Sizes of the volumes that have no parity yet.",
+                    get_pool_status(view).unconverted_bytes);
+  add_copy_metrics(writer, "conversion", conversion);
 }
 
 void add_warning_metrics(MetricWriter& writer, const ArrayView& view) {
@@ -368,7 +380,7 @@ std::string format_metrics(const MetricSources& sources) {
   MetricWriter writer(view.local_slot);
   add_array_metrics(writer, view);
   add_pool_metrics(writer, view);
-  add_rebuild_metrics(writer, view);
+  add_progress_metrics(writer, view);
   add_warning_metrics(writer, view);
   add_drive_metrics(writer, view);
   add_pause_metrics(writer, sources);

@@ -7,6 +7,7 @@
 #include "common/config/parity.h"
 #include "controller/control_plane/drive_health.h"
 #include "controller/control_plane/lost_blocks.h"
+#include "controller/management/api/conversion.h"
 #include "controller/management/api/health.h"
 #include "controller/management/telemetry/documents.h"
 #include "controller/store/format/partition_assignment.h"
@@ -92,7 +93,7 @@ PoolStatus get_pool_status(const ArrayView& view) {
                   .space = measure_pool_space(view)};
   pool.usable_bytes = config.has_store() ? pool.space.usable_bytes : pool.raw_bytes;
   for (const wire::VolumeConfig& volume : config.volumes()) {
-    pool.unconverted_bytes += is_in_store(volume) ? 0 : volume.size_bytes();
+    pool.unconverted_bytes += is_served_from_store(volume) ? 0 : volume.size_bytes();
   }
   if (config.has_store() && pool.unconverted_bytes == 0 && !has_unknown_device_sharing(view)) {
     pool.tolerated_drive_failure_count =
@@ -151,6 +152,7 @@ Json describe_pool(const ArrayView& view) {
       {"unconverted_bytes", pool.unconverted_bytes},
       {"tolerated_drive_failures", pool.tolerated_drive_failure_count},
       {"rebuild", describe_rebuild(view)},
+      {"conversion", describe_conversion(view)},
       {"scrub", describe_scrub(view.config->store())},
       {"parity", get_parity_count(*view.config)},
       {"overcommit", view.config->store().overcommit() || view.config->accepts_overcommitment()}};
@@ -164,6 +166,7 @@ void add_wait_warnings(const ArrayView& view, upgrade::Obstacles& warnings) {
 
 void add_pool_warnings(const ArrayView& view, upgrade::Obstacles& warnings) {
   add_space_warnings(view, warnings);
+  add_conversion_warnings(view, warnings);
   if (has_unknown_device_sharing(view)) {
     warnings.push_back({"drives_share_device",
                         "Drives that the pool uses as separate devices are on one device, so its "

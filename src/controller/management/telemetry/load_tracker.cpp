@@ -29,7 +29,7 @@ void LoadTracker::add_sample(const wire::ArrayConfig& config, const VolumeWork& 
   }
   std::vector<Duration> partition_work(config.store().partitions_size());
   for (const wire::VolumeConfig& volume : config.volumes()) {
-    if (const auto entry = work.find(volume.id()); entry != work.end() && is_in_store(volume)) {
+    if (const auto entry = work.find(volume.id()); entry != work.end() && has_family(volume)) {
       partition_work.at(partition_ids.at(volume.family_id()) - first_partition_id) += entry->second;
     }
   }

@@ -91,8 +91,10 @@ void Driver::poll_view() {
   const State& state = view.config->upgrade();
   track_load();
   track_time(view);
-  const Duration max_interval =
-      enclosure_updater_.apply_view(view) ? blocked_poll_interval : idle_poll_interval;
+  const bool is_converting = conversion_driver_.apply_view(view);
+  const Duration max_interval = enclosure_updater_.apply_view(view) || is_converting
+                                    ? blocked_poll_interval
+                                    : idle_poll_interval;
   poll_timer_->start(std::min(get_poll_interval(state), max_interval));
 
   const Status listen_status = image_server_.start_listening(

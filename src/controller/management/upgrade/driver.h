@@ -2,6 +2,7 @@
 
 #include "controller/management/upgrade/agent_options.h"
 #include "controller/management/upgrade/boot_control.h"
+#include "controller/management/upgrade/conversion_driver.h"
 #include "controller/management/upgrade/enclosure_updater.h"
 #include "controller/management/upgrade/image_fetcher.h"
 #include "controller/management/upgrade/image_server.h"
@@ -43,6 +44,7 @@ class Driver {
   ImageFetcher image_fetcher_;
   BootControl boot_control_;
   EnclosureUpdater enclosure_updater_;
+  ConversionDriver conversion_driver_{reactor_, control_plane_};
 
   bool committing_ = false;
   Status listen_error_;

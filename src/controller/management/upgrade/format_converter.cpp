@@ -50,9 +50,6 @@ Status FirmwareConverter::convert_config(const ArrayView& view, wire::ArrayConfi
 
 Obstacles FirmwareConverter::find_obstacles(const ArrayView& view, uint32_t level) const {
   if (removes_store(*view.config, level)) {
-    if (!view.config->store().families().empty()) {
-      return {{"feature_in_use", "volumes are in the store", "delete them"}};
-    }
     // A rollback that has begun waits for space instead, since freed blocks are counted late.
     return view.config->upgrade().step() == wire::UpgradeState::LOWER_FORMAT
                ? Obstacles()

@@ -93,6 +93,12 @@ void check_format_ready(const ArrayView& view, const State& state, Obstacles& ob
   if (!obstacles.empty()) {
     return;
   }
+  if (state.pending_format_level() != 0 && state.step() == State::LOWER_FORMAT) {
+    obstacles = check_volumes_converted_back(view);
+    if (!obstacles.empty()) {
+      return;
+    }
+  }
   for (const Slot slot : all_slots) {
     if (state.pending_format_level() == 0 ||
         get_firmware(view, slot).format_ready_attempt() != state.attempt()) {

@@ -11,6 +11,9 @@ namespace dyad::upgrade {
 // Returns the store that suits the enclosure's drives.
 StoreSpec choose_store_spec(const ArrayView& view);
 
+// Returns how many of the volume's written bytes its other layout lacks. They count with the
+// volume's size until they are measured.
+uint64_t estimate_uncopied_bytes(const ArrayView& view, const wire::VolumeConfig& volume);
 DataUsage measure_data_usage(const ArrayView& view);
 
 // `config` is that of `view`, with the extents of format level 3.
@@ -19,5 +22,7 @@ Obstacles check_store_activation(const ArrayView& view, wire::ArrayConfig config
 // direction, since extents have no parity.
 Obstacles check_conversion_drives(const ArrayView& view);
 Obstacles check_conversion_space(const ArrayView& view, ConversionDirection direction);
+// Returns what a rollback that has announced its level still waits for.
+Obstacles check_volumes_converted_back(const ArrayView& view);
 
 }  // namespace dyad::upgrade

@@ -59,6 +59,13 @@ void Checkpointer::request_checkpoint() {
   services_.context.condition.notify();
 }
 
+Task<> Checkpointer::commit_import(AppliedVolume volume) {
+  imports_.push_back(volume);
+  request_checkpoint();
+  const uint64_t end_count = checkpoint_count_ + (is_running_ ? 2 : 1);
+  co_await services_.context.condition.wait_until([&] { return checkpoint_count_ >= end_count; });
+}
+
 Task<> Checkpointer::run_checkpoints() {
   for (;;) {
     co_await services_.context.condition.wait_until(
@@ -68,8 +75,9 @@ Task<> Checkpointer::run_checkpoints() {
     const bool has_insertions = std::exchange(has_insertions_, false);
     inserted_record_count_ = 0;
     last_start_time_ = services_.context.reactor.get_time();
-    co_await publish_checkpoint();
-    co_await root_.write_root();
+    const bool has_imports = !imports_.empty();
+    co_await publish_checkpoint(std::exchange(imports_, {}));
+    co_await (has_imports ? root_.commit_root() : root_.write_root());
     for (DestageSource* source : sources_) {
       source->note_durable_root();
     }
@@ -79,7 +87,7 @@ Task<> Checkpointer::run_checkpoints() {
   }
 }
 
-Task<> Checkpointer::publish_checkpoint() {
+Task<> Checkpointer::publish_checkpoint(std::vector<AppliedVolume> flushed_volumes) {
   const std::map<SegmentId, SegmentHold> holds = std::exchange(holds_, {});
   std::set<FamilyId> dropped_ids;
   for (const auto& [volume_id, volume] : catalog_.get_volumes()) {
@@ -97,7 +105,9 @@ Task<> Checkpointer::publish_checkpoint() {
   co_await services_.map.flush();
 
   dropped_family_count_ += dropped_ids.size();
-  std::vector<AppliedVolume> flushed_volumes;
+  std::erase_if(flushed_volumes, [this](const AppliedVolume& imported) {
+    return !catalog_.get_volumes().contains(imported.volume_id);
+  });
   for (const DestageSource* source : sources_) {
     if (source->is_started()) {
       flushed_volumes.push_back(source->get_flushed_entry());

@@ -34,6 +34,9 @@ class Checkpointer {
   uint64_t get_inserted_record_count() const { return inserted_record_count_; }
   TimePoint get_last_start_time() const { return last_start_time_; }
   void request_checkpoint();
+  // Ends once a committed root has what the map has now, and the applied LSN of `volume`. No marker
+  // of a volume that is served from extents excludes the earlier roots.
+  Task<> commit_import(AppliedVolume volume);
 
   bool is_running() const { return is_running_; }
   bool is_idle() const { return !has_insertions_ && !is_requested_ && !is_running_; }
@@ -45,7 +48,7 @@ class Checkpointer {
  private:
   bool is_deleted(FamilyId family_id) const;
   Task<> run_checkpoints();
-  Task<> publish_checkpoint();
+  Task<> publish_checkpoint(std::vector<AppliedVolume> flushed_volumes);
   Task<> prune_versions();
 
   const BlockServices& services_;
@@ -55,6 +58,7 @@ class Checkpointer {
   const Callback<bool() const> is_allowed_;
   // Since the last checkpoint began. The segments look empty until the map publishes their pages.
   std::map<SegmentId, SegmentHold> holds_;
+  std::vector<AppliedVolume> imports_;  // For the next checkpoint.
   bool has_insertions_ = false;
   uint64_t inserted_record_count_ = 0;
   TimePoint last_start_time_ = TimePoint::min();

@@ -347,18 +347,18 @@ void DestageSource::note_durable_root() {
 }
 
 void DestageSource::write_marker() {
-  if (is_writing_marker_ || durable_lsn_ <= log_.get_checkpoint_lsn()) {
+  const Lsn lsn = log_.limit_checkpoint(durable_lsn_);
+  if (is_writing_marker_ || lsn <= log_.get_checkpoint_lsn()) {
     return;
   }
-  is_writing_marker_ =
-      marker_.start_write(durable_lsn_, [this, lsn = durable_lsn_](bool is_durable) {
-        is_writing_marker_ = false;
-        if (is_durable) {
-          log_.release_through(lsn);
-          write_marker();
-          on_checkpoint_();
-        }
-      });
+  is_writing_marker_ = marker_.start_write(lsn, [this, lsn](bool is_durable) {
+    is_writing_marker_ = false;
+    if (is_durable) {
+      log_.release_through(lsn);
+      write_marker();
+      on_checkpoint_();
+    }
+  });
 }
 
 void DestageSource::check_invariants() const {

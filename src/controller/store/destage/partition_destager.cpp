@@ -334,6 +334,14 @@ void PartitionDestager::insert_batch(DestageBatch& batch) {
   is_stalled_ = false;
 }
 
+void PartitionDestager::insert_import(const DestageBatch& batch) {
+  for (const auto& [key, value] : batch.entries) {
+    services_.map.insert(key, value);
+  }
+  statistics_.inserted_page_count += batch.entries.size();
+  checkpointer_.note_insertion(batch);
+}
+
 void PartitionDestager::request_checkpoint_if_due() {
   if (!checkpointer_.has_insertions()) {
     return;

@@ -55,6 +55,10 @@ class PartitionDestager final : public Destager {
                                             PageAdopter adopt_page, Callback<void()> on_checkpoint);
   void remove_source(DestageSource& source);
 
+  // These two are for the target of a conversion. `batch` is durable, and the map has room.
+  void insert_import(const DestageBatch& batch);
+  Task<> commit_import(AppliedVolume volume) { return checkpointer_.commit_import(volume); }
+
   // Returns whether failed drives, damaged metadata or a lack of space stop all volumes.
   bool is_stalled() const { return is_stalled_; }
   // Returns whether a durable root has every deletion, and every committed record that is not

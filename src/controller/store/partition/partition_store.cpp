@@ -60,6 +60,9 @@ class PartitionStore::Store final : public BackingStore {
   std::unique_ptr<StoreWriter> create_writer(DriveCompletionHandler& /*handler*/) override {
     return nullptr;
   }
+  std::unique_ptr<CopySource> create_copy_source() override {
+    return create_store_copy_source(partition_.get_copy_services(), volume_);
+  }
   VersionStore* get_version_store() override { return &versions_; }
   WriteSpace admit_records(uint64_t record_count) override {
     return partition_.space_.admit_records(record_count);
@@ -363,6 +366,15 @@ std::unique_ptr<VolumeStorage> PartitionStore::open_volume(VolumeLog& log,
   CHECK(assignment.store && assignment.store->partition_id == context_.assignment.id);
   return std::make_unique<Storage>(*this, log, assignment, std::move(marker),
                                    std::move(on_progress));
+}
+
+std::unique_ptr<CopyTarget> PartitionStore::open_copy_target(const VolumeLog& log,
+                                                             const VolumeAssignment& assignment) {
+  return create_store_copy_target(get_copy_services(), log, assignment);
+}
+
+CopyServices PartitionStore::get_copy_services() {
+  return {services_, is_open_, catalog_, maintenance_, destage_writer_, destager_, space_};
 }
 
 PartitionStatistics PartitionStore::get_statistics() const {

@@ -11,6 +11,7 @@
 #include "controller/store/collector/space_manager.h"
 #include "controller/store/partition/lost_block_finder.h"
 #include "controller/store/partition/starvation_detector.h"
+#include "controller/store/partition/store_copy.h"
 #include "controller/store/partition/usage_meter.h"
 #include "controller/store/reads/host_reads.h"
 #include "controller/store/rebuild/rebuilder.h"
@@ -67,6 +68,9 @@ class PartitionStore {
   std::unique_ptr<VolumeStorage> open_volume(VolumeLog& log, const VolumeAssignment& assignment,
                                              std::unique_ptr<VolumeMarker> marker,
                                              std::function<void()> on_progress);
+  // As ShardStorage::open_copy_target.
+  std::unique_ptr<CopyTarget> open_copy_target(const VolumeLog& log,
+                                               const VolumeAssignment& assignment);
 
   // Returns null unless the volume is served.
   LostBlockFinder* find_lost_block_finder(VolumeId volume_id) const;
@@ -88,6 +92,7 @@ class PartitionStore {
   void record_loss(Loss loss);
   void publish_lost_root();
   Task<uint64_t> count_lost_blocks();
+  CopyServices get_copy_services();
   void run_tick();
 
   const std::function<void()> on_open_;

@@ -4,8 +4,8 @@ namespace dyad {
 
 std::string_view to_string(DriveCause cause) {
   constexpr std::array<std::string_view, drive_cause_count> names{
-      "host_read", "map_read",   "journal", "replay", "root",    "destage",     "destage_read",
-      "map",       "collection", "repair",  "scrub",  "rebuild", "deallocation"};
+      "host_read", "map_read",   "journal", "replay", "root",    "destage",      "destage_read",
+      "map",       "collection", "repair",  "scrub",  "rebuild", "deallocation", "conversion"};
   return names[static_cast<size_t>(cause)];
 }
 

@@ -27,8 +27,9 @@ enum class DriveCause : uint8_t {
   scrub,
   rebuild,
   deallocation,
+  conversion,  // Reads for a rollback.
 };
-constexpr size_t drive_cause_count = static_cast<size_t>(DriveCause::deallocation) + 1;
+constexpr size_t drive_cause_count = static_cast<size_t>(DriveCause::conversion) + 1;
 
 std::string_view to_string(DriveCause cause);
 // Returns whether a host's request can be waiting for such a command.

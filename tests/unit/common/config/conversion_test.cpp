@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "common/config/conversion_space.h"
+#include "common/config/pool_growth.h"
 #include "common/config/stored_config.h"
 #include "common/format/volume_shard.h"
 #include "support/status_assertions.h"
@@ -65,9 +66,10 @@ TEST_F(ConversionEdits, ARepeatedConversionGetsANewFamily) {
   EXPECT_GT(config_.volumes(0).family_id(), first_id);
 }
 
-TEST_F(ConversionEdits, ASecondActivationKeepsTheDrivesIncarnations) {
+TEST_F(ConversionEdits, ASecondActivationKeepsTheLayoutOfDrivesThatHaveGrown) {
   ASSERT_OK(activate_store(config_, make_test_store_spec()));
   config_.mutable_store()->mutable_drives(3)->set_incarnation(2);
+  ASSERT_OK(grow_pool(config_, 2 * test_store_drive_bytes));
   const std::string drive_use = encode_drive_use(config_);
   remove_store(config_);
   ASSERT_OK(activate_store(config_, make_test_store_spec()));

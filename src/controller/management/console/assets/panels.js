@@ -38,6 +38,7 @@ export function createNotices(status) {
     status.cause ? createNotice(status.state, status.cause, status.remedy) : null,
     status.resync ? createCopyNotice("Resync", status.resync) : null,
     status.pool?.rebuild ? createCopyNotice("Rebuild", status.pool.rebuild) : null,
+    status.pool?.conversion ? createCopyNotice("Conversion", status.pool.conversion) : null,
     ...(status.warnings ?? []).map(({ cause, remedy }) => createNotice("warning", cause, remedy)),
   ];
 }

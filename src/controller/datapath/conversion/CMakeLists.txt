@@ -1,0 +1,1 @@
+dyad_add_module(conversion DEPENDS dyad_backing_store dyad_scheduler)
