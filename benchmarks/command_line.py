@@ -36,6 +36,18 @@ def make_lab_options(arguments: argparse.Namespace) -> LabOptions:
     )
 
 
+def run_measurements(
+    description: str | None, measurements: dict[str, Callable[[LabOptions, float], None]]
+) -> None:
+    """Runs those that the command line names, with its lab options and its scale."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("names", nargs="+", choices=list(measurements))
+    add_lab_arguments(parser)
+    arguments = parser.parse_args()
+    for name in arguments.names:
+        measurements[name](make_lab_options(arguments), arguments.scale)
+
+
 def run_program(main: Callable[[], None]) -> None:
     """Runs `main` so that an error, SIGINT or SIGTERM still stops its labs and hosts."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)

@@ -5,7 +5,6 @@
 the reference load with 96 volumes and 60 hosts, with 1,024 volumes, and with 256 hosts.
 """
 
-import argparse
 import math
 import resource
 import statistics
@@ -13,7 +12,7 @@ import subprocess
 import time
 from collections import defaultdict
 
-from command_line import add_lab_arguments, make_lab_options, run_program
+from command_line import run_measurements, run_program
 from targets import MAX_HOST_COUNT, Lab, LabOptions, read_cpu_seconds, start_lab, wait_until
 from workloads import ArraySpec
 
@@ -111,12 +110,7 @@ def measure_crashes(options: LabOptions, scale: float) -> None:
 
 def main() -> None:
     measurements = {"commands": measure_commands, "crash": measure_crashes}
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="+", choices=list(measurements))
-    add_lab_arguments(parser)
-    arguments = parser.parse_args()
-    for name in arguments.names:
-        measurements[name](make_lab_options(arguments), arguments.scale)
+    run_measurements(__doc__, measurements)
 
 
 if __name__ == "__main__":

@@ -1,14 +1,13 @@
 #!/usr/bin/python3
 """Measures an idle array, controller memory, the CLI on a full array, and dyad check."""
 
-import argparse
 import math
 import re
 import statistics
 import time
 from pathlib import Path
 
-from command_line import add_lab_arguments, make_lab_options, run_program
+from command_line import run_measurements, run_program
 from hosts import HostSet
 from targets import Lab, LabOptions, read_cpu_seconds, start_lab
 from workloads import CACHED_ARRAY, MIXED, SKEWED, ArraySpec, HostGroup
@@ -113,12 +112,7 @@ def main() -> None:
         "cli": measure_cli,
         "check": measure_check,
     }
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="+", choices=list(measurements))
-    add_lab_arguments(parser)
-    arguments = parser.parse_args()
-    for name in arguments.names:
-        measurements[name](make_lab_options(arguments), arguments.scale)
+    run_measurements(__doc__, measurements)
 
 
 if __name__ == "__main__":

@@ -1,13 +1,12 @@
 #!/usr/bin/python3
 """Measures the snapshot commands at the array's limits, and what hosts wait for them."""
 
-import argparse
 import math
 import statistics
 import time
 from collections import defaultdict
 
-from command_line import add_lab_arguments, make_lab_options, run_program
+from command_line import run_measurements, run_program
 from hosts import HostSet
 from targets import Lab, LabOptions, start_lab
 from workloads import DESTAGING_ARRAY, SKEWED, ArraySpec, HostGroup
@@ -77,12 +76,7 @@ def measure_waits(options: LabOptions, scale: float) -> None:
 
 def main() -> None:
     measurements = {"commands": measure_commands, "waits": measure_waits}
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="+", choices=list(measurements))
-    add_lab_arguments(parser)
-    arguments = parser.parse_args()
-    for name in arguments.names:
-        measurements[name](make_lab_options(arguments), arguments.scale)
+    run_measurements(__doc__, measurements)
 
 
 if __name__ == "__main__":

@@ -102,7 +102,7 @@ VersionMutation make_scheduled_command(std::string schedule_name, int64_t unix_t
                             .is_locked = schedule->is_locked(),
                             .unix_time_ms = unix_time_ms};
     const VolumeList volumes = list_scheduled_volumes(config, *schedule);
-    const Status status = check_snapshot_possible(view, config, spec, volumes);
+    Status status = check_snapshot_possible(view, config, spec, volumes);
     if (absl::IsUnavailable(status)) {
       return status;
     }

@@ -1,6 +1,7 @@
 #include "controller/failover/snapshot_worker.h"
 
 #include "common/config/retention_edits.h"
+#include "common/config/schedule_edits.h"
 #include "controller/control_plane/early_expiry.h"
 #include "controller/control_plane/snapshot_commands.h"
 
@@ -17,6 +18,13 @@ constexpr Duration restore_timeout = 10s;
 // A failure of both controllers sets the retention clock back by at most this much.
 constexpr Duration clock_store_interval = 60s;
 constexpr size_t max_running_restore_count = 16;
+
+bool has_offline_volume(const ArrayView& view, std::string_view schedule_name) {
+  const wire::ScheduleConfig& schedule = *find_schedule(*view.config, schedule_name).value();
+  return std::ranges::any_of(
+      list_scheduled_volumes(*view.config, schedule),
+      [&](const wire::VolumeConfig* volume) { return !view.volumes.at(volume->id()).owner; });
+}
 
 }  // namespace
 
@@ -65,7 +73,12 @@ Task<> SnapshotWorker::run_schedules() {
   const auto has_work = [this] { return !list_due_schedules().empty(); };
   for (;;) {
     co_await condition_.wait_until(has_work);
+    const ArrayView view = services_.control_plane.get_view();
     for (const std::string& name : list_due_schedules()) {
+      // It would delay the others by its timeout.
+      if (has_offline_volume(view, name)) {
+        continue;
+      }
       const Status status = co_await services_.updates.run_update(
           make_version_update(make_scheduled_command(name, get_unix_time_ms())),
           services_.reactor.get_time() + schedule_timeout);

@@ -53,8 +53,8 @@ void VersionExchange::follow_session(MirrorSession* session) {
   if (session != nullptr) {
     session->set_version_handler(std::bind_front(&VersionExchange::receive_message, this));
   }
-  for (auto& [attempt_id, request] : std::exchange(partner_holds_, {})) {
-    shards_.abandon_barriers(std::move(request));
+  for (const auto& [attempt_id, request] : std::exchange(partner_holds_, {})) {
+    shards_.abandon_barriers(request);
   }
   for (auto& [request_id, on_reply] : std::exchange(sent_requests_, {})) {
     on_reply(make_reply(absl::UnavailableError("the mirror session has ended")));
