@@ -4,7 +4,7 @@ import argparse
 import signal
 import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from targets import LabOptions
@@ -37,7 +37,7 @@ def make_lab_options(arguments: argparse.Namespace) -> LabOptions:
 
 
 def run_measurements(
-    description: str | None, measurements: dict[str, Callable[[LabOptions, float], None]]
+    description: str | None, measurements: Mapping[str, Callable[[LabOptions, float], None]]
 ) -> None:
     """Runs those that the command line names, with its lab options and its scale."""
     parser = argparse.ArgumentParser(description=description)

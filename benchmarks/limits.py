@@ -97,7 +97,7 @@ def measure_crashes(options: LabOptions, scale: float) -> None:
         subprocess.run(
             [
                 options.build_directory / "bin/dyad",
-                *"lab benchmark --events crash --cycles 6 --no-fill".split(),
+                *["lab", "benchmark", "--events", "crash", "--cycles", "6", "--no-fill"],
                 f"--scale={scale}",
                 f"--volumes={volume_count}",
                 f"--hosts={host_count}",

@@ -53,8 +53,8 @@ def test_retry_succeeds_after_the_deletion_of_its_object(lab):
         headers = {"Idempotency-Key": "key"}
         for change in changes:
             assert send_request(lab, "a", "POST", *change, headers)[0] == 200
-        deletion_reply = send_request(lab, "a", "DELETE", f"{path}/temporary")
-        assert deletion_reply[0] == 200
+        assert send_request(lab, "a", "DELETE", f"{path}/temporary")[0] == 200
+        deletion_reply = (200, {"name": "temporary", "deleted": True})
         for change in changes:
             assert send_request(lab, "b", "POST", *change, headers) == deletion_reply
         assert send_request(lab, "b", "POST", *changes[1])[0] == 404

@@ -89,7 +89,8 @@ TEST_P(InterruptedSnapshot, ARestoreThatHasBegunEndsOnTheSurvivor) {
   EXPECT_EQ(array.read_block({2, 0}).value(), second);
 }
 
-INSTANTIATE_TEST_SUITE_P(Steps, InterruptedSnapshot, testing::Range(0, 36, 3));
+INSTANTIATE_TEST_SUITE_P(Steps, InterruptedSnapshot,
+                         testing::Values(0, 1, 2, 3, 4, 5, 6, 8, 12, 18, 24, 32));
 
 TEST_F(SnapshotControl, AnAttemptThatLastsTooLongIsAbandonedAndRepeated) {
   a.kill();
