@@ -54,9 +54,10 @@ def test_mapped_volume_is_deleted_only_after_unmap_or_with_force(lab):
 
 def test_bad_command_names_its_cause_and_changes_nothing(lab, tmp_path):
     def list_objects():
-        # The enclosure reports `used_bytes` some time after a volume's creation.
+        # The space figures are measured some time after a volume's creation.
         volumes = [
-            volume | {"used_bytes": 0} for volume in lab.run_json("volume", "list")["volumes"]
+            volume | {"used_bytes": 0, "snapshot_bytes": 0}
+            for volume in lab.run_json("volume", "list")["volumes"]
         ]
         return volumes, lab.run_json("host", "list")
 

@@ -8,7 +8,7 @@ import pytest
 
 from api_harness import send_request
 from conformance.iscsi.client import GOOD, HOST_IQN, log_in, make_block_cdb
-from lab_harness import DYAD, run_program, wait_until
+from lab_harness import CURRENT_IMAGE, DYAD, run_program, wait_until
 from manual_harness import read_code_blocks
 
 OPTIONS = {"drive_size": "512MiB", "block_size": 512, "host_iqn": HOST_IQN}
@@ -279,3 +279,37 @@ def test_format_level_3_refuses_snapshots_and_erases_at_once(lab):
         lab.expect_failure("need format level 4", *command.split())
     assert "expiry_time" not in lab.run_json("volume", "delete", "vol1")
     assert lab.run_json("volume", "list", "--deleted")["volumes"] == list_snapshots(lab) == []
+
+
+def test_a_rollback_names_each_use_and_then_keeps_a_clone(lab):
+    lab.create(firmware="previous", volumes=2, block_size=512, host_iqn=HOST_IQN)
+    lab.wait_until_balanced()
+    with connect_host(lab) as host:
+        host.write_number("vol1", 1)
+    lab.wait_until_hosts_have_left()
+    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+    lab.run_command("upgrade", "activate")
+    lab.wait_for_status(lambda status: status["pool"]["unconverted_bytes"] == 0, "the conversion")
+    for command in [
+        "snapshot create first vol1",
+        "volume clone vol1@first frozen --read-only",
+        "volume clone vol1@first copy",
+        "schedule create daily vol2 --every 1d --retain 7d",
+        "volume delete vol2",
+    ]:
+        lab.run_command(*command.split())
+    refusal = lab.expect_failure("lacks features that are in use", "upgrade", "rollback").stderr
+    for use, remedy, arguments in [
+        ("snapshots (volume 'vol1')", "snapshot delete", "first"),
+        ("snapshot schedules (schedule 'daily')", "schedule delete", "daily"),
+        ("deleted volumes (volume 'vol2')", "volume delete --now", "vol2"),
+        ("read-only clones (volume 'frozen')", "volume delete --now", "frozen"),
+    ]:
+        assert use in refusal
+        assert f"'dyad {remedy}'" in refusal
+        lab.run_command(*remedy.split(), arguments)
+
+    lab.run_command("upgrade", "rollback", "--wait")
+    assert lab.wait_until_balanced()["format_level"] == 3
+    with connect_host(lab) as host:
+        assert [host.read_number(volume) for volume in ("vol1", "copy")] == [1, 1]
