@@ -43,7 +43,7 @@ test: test-packages
 test-known-issues: build-tests firmware
 	$(PYTHON) -m pytest -m '' tests/known_issues
 
-# Runs PostgreSQL in a Linux guest through drive failures and a controller swap.
+# Runs PostgreSQL in a Linux guest through drive failures, a controller swap and snapshots.
 test-database: test-packages firmware
 	$(PYTHON) -m pytest -m slow -n 2 -rP tests/conformance/guest
 

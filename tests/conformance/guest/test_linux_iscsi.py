@@ -3,6 +3,7 @@
 import re
 import secrets
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -18,6 +19,7 @@ from conformance.guest.login_proxy import LoginProxy
 from conformance.guest.postgres_workload import PostgresWorkload
 from conformance.iscsi.client import HOST_IQN
 from firmware_images import pack_image
+from lab_harness import wait_until
 
 pytestmark = pytest.mark.parametrize("guest", ["6.1"], indirect=True)
 
@@ -133,6 +135,48 @@ def test_database_survives_two_drive_failures_and_a_swap(guest, lab, connect_dis
     assert KERNEL_ERROR_PATTERN.findall(guest.run_command("dmesg")) == []
     lab.wait_until_protected()
     assert lab.run_json("pool", "scrub", "--wait")["scrub"]["lost_pages"] == 0
+
+
+def wait_for_nvme_disk(guest, nsid):
+    command = f"cat /sys/class/nvme-subsystem/*/nvme*n*/nsid | grep -cx {nsid} || true"
+    wait_until(lambda: int(guest.run_command(command)) > 0, f"namespace {nsid}")
+    disk = nvme_initiator.find_disk(guest, nsid)
+    wait_until(lambda: guest.run_command(f"[ -b {disk} ] && echo found || true"), disk)
+    return disk
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("cpu_count", "has_nvme_rules"), [(2, False)])
+def test_database_recovers_from_snapshots_that_were_taken_through_a_crash(guest, lab):
+    # Controller a owns the data, and b the write-ahead log.
+    lab.create(volumes=2, volume_size="256MiB", host_nqn=nvme_initiator.HOST_NQN)
+    lab.wait_until_balanced()
+    workload = PostgresWorkload(guest, connect_nvme_disk(guest, lab), wait_for_nvme_disk(guest, 2))
+    guest.start_all_cpus()
+    workload.start_io()
+
+    expected_counts = {}
+    for name, fault in [("before", None), ("during", "kill"), ("rejoining", "restart")]:
+        workload.wait_for_progress()
+        first_count = workload.count_transactions()
+        with ThreadPoolExecutor() as executor:
+            snapshot = executor.submit(lab.run_command, "snapshot", "create", name, "vol1", "vol2")
+            if fault:
+                lab.inject_fault(fault, "a")
+            snapshot.result()
+        # Each of the two clients can have a commit that is durable, and not yet visible.
+        expected_counts[name] = range(first_count, workload.count_transactions() + 3)
+    lab.wait_until_balanced()
+
+    for name, counts in expected_counts.items():
+        clones = [
+            lab.run_json("volume", "clone", f"{volume}@{name}", f"{volume}-{name}")
+            for volume in ("vol1", "vol2")
+        ]
+        disks = [wait_for_nvme_disk(guest, clone["nsid"]) for clone in clones]
+        assert workload.verify_copy(*disks) in counts, name
+    workload.stop_and_verify()
+    assert KERNEL_ERROR_PATTERN.findall(guest.run_command("dmesg")) == []
 
 
 @pytest.mark.duration(seconds=50)
