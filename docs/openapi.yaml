@@ -593,6 +593,12 @@ paths:
   /v1/hosts:
     get:
       summary: List the hosts
+      parameters:
+        - name: brief
+          in: query
+          schema: {type: boolean}
+          example: false
+          description: Omit `luns`, and leave `volumes` empty for a host that maps all volumes.
       responses:
         "200":
           description: All hosts.

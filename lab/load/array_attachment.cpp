@@ -29,7 +29,7 @@ StatusOr<std::string> make_host_name_prefix() {
 
 // Killed processes leave their hosts behind, and an array has a limited number of hosts.
 Status remove_orphaned_hosts(api::Client& client, const std::string& prefix) {
-  ASSIGN_OR_RETURN(const api::Json list, client.get_document("/v1/hosts"));
+  ASSIGN_OR_RETURN(const api::Json list, client.get_document("/v1/hosts?brief=true"));
   for (const api::Json& host : list.at("hosts")) {
     const std::string name = host.at("name");
     pid_t process_id = 0;

@@ -1,5 +1,7 @@
 #include "admin/api_client/client.h"
 
+#include "admin/api_client/json_parser.h"
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -34,8 +36,8 @@ bool is_transient(const Status& status) {
 
 StatusOr<Json> decode_reply(const HttpReply& reply) {
   try {
-    Json document = Json::parse(reply.body);
-    if (reply.http_status == 200) {
+    Json document = parse_document(reply.body);
+    if (reply.http_status == 200 && !document.is_discarded()) {
       return document;
     }
     const Json& error = document.at("error");

@@ -62,8 +62,9 @@ void add_add_command(const Command& parent) {
 }
 
 Status list_hosts(ArraySession& session) {
-  return session.print_result(session.client.get_document("/v1/hosts"),
-                              [](const Json& list) { return format_hosts(list.at("hosts")); });
+  return session.print_result(
+      session.client.get_document(session.json_output ? "/v1/hosts" : "/v1/hosts?brief=true"),
+      [](const Json& list) { return format_hosts(list.at("hosts")); });
 }
 
 Status change_host(ArraySession& session, const std::string& name, const std::string& action,

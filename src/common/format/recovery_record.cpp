@@ -56,8 +56,9 @@ Epoch RecoveryRecord::find_epoch(Lsn lsn) const {
 }
 
 void RecoveryRecord::begin_epoch(Epoch epoch, Lsn first_lsn, Lsn checkpoint_lsn) {
-  std::erase_if(epoch_starts,
-                [&](const EpochStart& start) { return start.first_lsn >= first_lsn; });
+  while (!epoch_starts.empty() && epoch_starts.back().first_lsn >= first_lsn) {
+    epoch_starts.pop_back();
+  }
   epoch_starts.push_back({.epoch = epoch, .first_lsn = first_lsn});
   while (epoch_starts.size() > 1 && epoch_starts[1].first_lsn <= checkpoint_lsn + 1) {
     epoch_starts.erase(epoch_starts.begin());

@@ -2,6 +2,8 @@
 // it changes atomically with ownership. checkpoint_lsn is the reservation's marker.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <string>
 #include <vector>
@@ -37,7 +39,8 @@ struct RecoveryRecord {
   // Outside `mirrored`, the journal holds every committed record that is at or above this LSN and
   // above the checkpoint. The listed caches hold the records below it. Only a repair lowers it.
   Lsn journal_start_lsn = 1;
-  std::vector<EpochStart> epoch_starts;  // Ascending, and never empty.
+  // Ascending, and never empty. A takeover copies every volume's record several times.
+  absl::InlinedVector<EpochStart, 4> epoch_starts;
   // Format level 3: the home area's allocation map and checksum table are in use.
   bool has_home_map = false;
   // Format level 3: the journal is in the pool instead of the volume's ring. False in `mirrored`.

@@ -1,5 +1,7 @@
 #include "controller/failover/array_state.h"
 
+#include <algorithm>
+
 #include "common/config/record_fields.h"
 #include "common/config/secret_sealer.h"
 #include "common/config/stored_config.h"
@@ -52,15 +54,12 @@ Status decode_pool_halves(const ReservationTable& table, ArrayState& state) {
           to_string(slot));
     }
   }
-  for (const auto& [volume_id, volume] : state.volumes) {
-    if (volume.record.uses_journal_pool && extents.empty()) {
-      return make_input_error("volume {} uses a journal pool, but the array has none", volume_id);
-    }
-  }
   return {};
 }
 
-StatusOr<VolumeState> decode_volume(const wire::VolumeConfig& config, Reservation reservation) {
+StatusOr<RecoveryRecord> decode_volume_record(const wire::ArrayConfig& array,
+                                              const wire::VolumeConfig& config,
+                                              const Reservation& reservation) {
   ASSIGN_OR_RETURN(RecoveryRecord record, decode_recovery_record(reservation.value));
   if (record.has_home_map && config.metadata_extents().empty()) {
     return make_input_error("volume {} has a home map, but no metadata_extents", config.id());
@@ -68,34 +67,65 @@ StatusOr<VolumeState> decode_volume(const wire::VolumeConfig& config, Reservatio
   if (record.conversion_cursor != 0 && !is_converting(config)) {
     return make_input_error("volume {} has a conversion_cursor, but no conversion", config.id());
   }
-  return VolumeState{
-      .config = &config, .reservation = std::move(reservation), .record = std::move(record)};
+  if (record.uses_journal_pool && array.journal_pool().extents().empty()) {
+    return make_input_error("volume {} uses a journal pool, but the array has none", config.id());
+  }
+  return record;
+}
+
+Status check_partition_extents(const wire::PartitionConfig& config,
+                               const Reservation& reservation) {
+  return reservation.extents == list_partition_extents(config)
+             ? Status()
+             : make_input_error("the reservation of partition {} differs from the configuration",
+                                config.id());
 }
 
 Status decode_partitions(const ReservationTable& table, ArrayState& state) {
   for (const wire::PartitionConfig& config : state.config->store().partitions()) {
     if (const Reservation* reservation = find_reservation(table, config.id())) {
-      if (reservation->extents != list_partition_extents(config)) {
-        return make_input_error("the reservation of partition {} differs from the configuration",
-                                config.id());
-      }
+      RETURN_IF_ERROR(check_partition_extents(config, *reservation));
       state.partitions[config.id()] = {.config = &config, .reservation = *reservation};
     }
   }
   for (const auto& [volume_id, volume] : state.volumes) {
-    if (!has_family(*volume.config)) {
+    if (volume.family == nullptr) {
       continue;
     }
-    const auto entry = state.partitions.find(get_partition_id(*state.config, *volume.config));
+    const auto entry = state.partitions.find(volume.family->partition_id());
     if (entry == state.partitions.end()) {
       return make_input_error("the partition of volume {} has no reservation", volume_id);
     }
-    PartitionState& partition = entry->second;
-    partition.volume_ids.push_back(volume_id);
-    partition.is_serving |=
-        !volume.is_held_by(0) && partition.is_held_by(volume.reservation.holder_boot_id);
+    entry->second.volume_ids.push_back(volume_id);
   }
   return {};
+}
+
+// Sets holder_change_count and each partition's is_serving.
+void summarize_holders(ArrayState& state) {
+  state.holder_change_count = 0;
+  for (const auto& [volume_id, volume] : state.volumes) {
+    state.holder_change_count += volume.reservation.epoch - first_epoch;
+  }
+  for (auto& [partition_id, partition] : state.partitions) {
+    const BootId holder = partition.reservation.holder_boot_id;
+    partition.is_serving =
+        holder != 0 && std::ranges::any_of(partition.volume_ids, [&](VolumeId id) {
+          return state.volumes.at(id).is_held_by(holder);
+        });
+  }
+}
+
+// Each key of `states` has a reservation.
+template <typename States>
+void copy_markers(const ReservationTable& table, States& states) {
+  auto entry = table.reservations.lower_bound(states.empty() ? 0 : states.begin()->first);
+  for (auto& [id, state] : states) {
+    while (entry->first != id) {
+      ++entry;
+    }
+    state.reservation.marker = entry->second.marker;
+  }
 }
 
 ReservationTable apply_transaction(const ArrayState& state,
@@ -121,17 +151,24 @@ ReservationTable apply_transaction(const ArrayState& state,
   return table;
 }
 
-// This firmware would decode such a state, but firmware whose highest level is the stored one not.
-Status check_stored_formats(const ArrayState& state) {
-  const uint32_t level = state.config->format_level();
-  if (state.config->has_journal_pool() && !has_feature(level, Feature::journal_pool)) {
-    return make_input_error("format level {} has no journal pool", level);
-  }
-  for (const auto& [volume_id, volume] : state.volumes) {
-    if (volume.record.get_format_level() > level) {
-      return make_input_error("format level {} cannot store the recovery record of volume {}",
-                              level, volume_id);
+// This firmware would decode such a record, but firmware whose highest level is the stored one not.
+Status check_record_level(VolumeId volume_id, const RecoveryRecord& record, uint32_t level) {
+  return record.get_format_level() <= level
+             ? Status()
+             : make_input_error("format level {} cannot store the recovery record of volume {}",
+                                level, volume_id);
+}
+
+Status check_ownership_change(const ArrayState& state, const ReservationTransaction& transaction) {
+  for (const auto& [id, reservation] : transaction.updates) {
+    if (is_partition(id)) {
+      RETURN_IF_ERROR(check_partition_extents(*state.partitions.at(id).config, reservation));
+      continue;
     }
+    ASSIGN_OR_RETURN(
+        const RecoveryRecord record,
+        decode_volume_record(*state.config, *state.volumes.at(id).config, reservation));
+    RETURN_IF_ERROR(check_record_level(id, record, state.config->format_level()));
   }
   return {};
 }
@@ -149,6 +186,26 @@ Status check_new_members(const ArrayState& before, const ArrayState& after) {
     }
   }
   return {};
+}
+
+StatusOr<std::optional<ArrayState>> decode_transaction_result(
+    const ArrayState& state, const ReservationTransaction& transaction, SecretSealer& sealer) {
+  if (transaction.removals.empty() &&
+      is_ownership_change(state, transaction.updates, transaction.record_changes)) {
+    RETURN_IF_ERROR(check_ownership_change(state, transaction));
+    return std::nullopt;
+  }
+  ASSIGN_OR_RETURN(ArrayState result, decode_array_state(apply_transaction(state, transaction),
+                                                         format_levels, state, sealer));
+  const uint32_t level = result.config->format_level();
+  if (result.config->has_journal_pool() && !has_feature(level, Feature::journal_pool)) {
+    return make_input_error("format level {} has no journal pool", level);
+  }
+  for (const auto& [volume_id, volume] : result.volumes) {
+    RETURN_IF_ERROR(check_record_level(volume_id, volume.record, level));
+  }
+  RETURN_IF_ERROR(check_new_members(state, result));
+  return result;
 }
 
 }  // namespace
@@ -177,26 +234,70 @@ StatusOr<ArrayState> decode_array_state(const ReservationTable& table, VersionRa
   }
   for (const wire::VolumeConfig* config : list_stored_volumes(*state.config)) {
     if (const Reservation* reservation = find_reservation(table, config->id())) {
-      ASSIGN_OR_RETURN(VolumeState volume, decode_volume(*config, *reservation));
-      state.holder_change_count += volume.reservation.epoch - first_epoch;
-      state.volumes[config->id()] = std::move(volume);
+      ASSIGN_OR_RETURN(RecoveryRecord record,
+                       decode_volume_record(*state.config, *config, *reservation));
+      state.volumes.emplace_hint(
+          state.volumes.end(), config->id(),
+          VolumeState{.config = config,
+                      .reservation = *reservation,
+                      .record = std::move(record),
+                      .family = has_family(*config)
+                                    ? find_family(state.config->store(), config->family_id())
+                                    : nullptr});
     }
   }
   RETURN_IF_ERROR(decode_pool_halves(table, state));
   RETURN_IF_ERROR(decode_partitions(table, state));
+  summarize_holders(state);
   return state;
 }
 
-Status check_transaction_result(const ArrayState& state, const ReservationTransaction& transaction,
-                                SecretSealer sealer) {
+bool is_ownership_change(const ArrayState& state, const std::map<VolumeId, Reservation>& updates,
+                         const RecordChanges& record_changes) {
+  const std::string reservations_prefix = qualify_key(RecordTable::host_reservations, "");
+  const auto change = record_changes.lower_bound(reservations_prefix);
+  return state.config != nullptr &&
+         (change == record_changes.end() || !change->first.starts_with(reservations_prefix)) &&
+         std::ranges::all_of(updates, [&](const auto& update) {
+           return state.volumes.contains(update.first) || state.partitions.contains(update.first);
+         });
+}
+
+Status apply_ownership_change(const ReservationTable& table, std::span<const VolumeId> updated_ids,
+                              ArrayState& state) {
+  for (const VolumeId id : updated_ids) {
+    const Reservation& reservation = table.reservations.at(id);
+    if (is_partition(id)) {
+      RETURN_IF_ERROR(check_partition_extents(*state.partitions.at(id).config, reservation));
+      state.partitions.at(id).reservation = reservation;
+      continue;
+    }
+    VolumeState& volume = state.volumes.at(id);
+    ASSIGN_OR_RETURN(volume.record,
+                     decode_volume_record(*state.config, *volume.config, reservation));
+    volume.reservation = reservation;
+  }
+  RETURN_IF_ERROR(state.config->has_journal_pool() ? decode_pool_halves(table, state) : Status());
+  copy_markers(table, state.volumes);
+  copy_markers(table, state.partitions);
+  summarize_holders(state);
+  state.generation = table.generation;
+  state.snapshot_versions =
+      update_snapshot_versions(state.snapshot_versions, *state.records, table.records);
+  state.records = std::make_shared<RecordSet>(table.records);
+  return {};
+}
+
+StatusOr<std::optional<ArrayState>> check_transaction_result(
+    const ArrayState& state, const ReservationTransaction& transaction, SecretSealer& sealer) {
   RETURN_IF_ERROR(check_record_changes(transaction.record_changes));
-  const StatusOr<ArrayState> result =
-      decode_array_state(apply_transaction(state, transaction), format_levels, state, sealer);
-  Status status = result.ok() ? check_stored_formats(*result) : result.status();
-  status = status.ok() ? check_new_members(state, *result) : status;
-  return status.ok() ? status
-                     : make_input_error("no controller could boot after this change: {}",
-                                        get_message(status));
+  StatusOr<std::optional<ArrayState>> result =
+      decode_transaction_result(state, transaction, sealer);
+  if (!result.ok()) {
+    return make_input_error("no controller could boot after this change: {}",
+                            get_message(result.status()));
+  }
+  return result;
 }
 
 std::optional<VolumeId> find_volume_without_partition(const ArrayState& state, BootId boot_id) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <span>
 
 #include "common/config/snapshot_table.h"
 #include "common/config/store_config.h"
@@ -17,6 +18,7 @@ struct VolumeState {
   const wire::VolumeConfig* config = nullptr;
   Reservation reservation;  // Its value is decoded into `record`.
   RecoveryRecord record;
+  const wire::FamilyConfig* family = nullptr;  // Null unless it is a member of a partition.
 
   Lsn get_checkpoint_lsn() const { return reservation.marker; }
   bool is_held_by(BootId boot_id) const { return reservation.holder_boot_id == boot_id; }
@@ -64,10 +66,21 @@ struct ArrayState {
 StatusOr<ArrayState> decode_array_state(const ReservationTable& table, VersionRange readable_levels,
                                         const ArrayState& previous, SecretSealer& sealer);
 
+// Returns whether the change leaves the configuration as it is, and updates only reservations of
+// the state's volumes and partitions. Takeovers, handovers and cutovers at format level 4 do.
+bool is_ownership_change(const ArrayState& state, const std::map<VolumeId, Reservation>& updates,
+                         const RecordChanges& record_changes);
+
+// Does for such a change what decode_array_state does, but decodes only `updated_ids` again.
+// `table` has the same reservation IDs as `state` was decoded from.
+Status apply_ownership_change(const ReservationTable& table, std::span<const VolumeId> updated_ids,
+                              ArrayState& state);
+
 // Fails with kInvalidArgument unless any firmware that reads the resulting format level can boot
-// from the state that `transaction` would store.
-Status check_transaction_result(const ArrayState& state, const ReservationTransaction& transaction,
-                                SecretSealer sealer);
+// from the state that `transaction` would store. Returns that state, except for a change of
+// ownership.
+StatusOr<std::optional<ArrayState>> check_transaction_result(
+    const ArrayState& state, const ReservationTransaction& transaction, SecretSealer& sealer);
 
 // Returns a volume that `boot_id` holds without its partition, which shows that it has been fenced.
 std::optional<VolumeId> find_volume_without_partition(const ArrayState& state, BootId boot_id);

@@ -83,12 +83,11 @@ HomeFormat make_home_format(const VolumeState& volume) {
   return format;
 }
 
-std::optional<StorePlacement> make_store_placement(const wire::ArrayConfig& config,
-                                                   const wire::VolumeConfig& volume) {
-  if (!has_family(volume)) {
+std::optional<StorePlacement> make_store_placement(const VolumeState& volume) {
+  if (volume.family == nullptr) {
     return std::nullopt;
   }
-  const wire::FamilyConfig& family = *find_family(config.store(), volume.family_id());
+  const wire::FamilyConfig& family = *volume.family;
   StorePlacement placement{.partition_id = family.partition_id(), .family_id = family.id()};
   CHECK_EQ(family.key().size(), placement.key.size());
   std::ranges::copy(view_bytes(family.key()), placement.key.begin());
@@ -206,8 +205,7 @@ std::vector<VolumeAssignment> make_assignments(const ArrayState& state,
   std::vector<VolumeAssignment> assignments;
   assignments.reserve(state.volumes.size());
   for (const auto& [volume_id, volume] : state.volumes) {
-    const std::optional<StorePlacement> placement =
-        make_store_placement(*state.config, *volume.config);
+    const std::optional<StorePlacement> placement = make_store_placement(volume);
     const auto store = is_served_from_store(*volume.config) ? placement : std::nullopt;
     const bool is_handover_due =
         (may_fail_back && get_target_slot(*state.config, *volume.config) != observations.slot) ||

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <vector>
 
 #include "common/config/secret_sealer.h"
 #include "common/io/task.h"
@@ -49,8 +49,11 @@ class StateStore {
   void check_invariants() const;
 
  private:
-  Task<Status> receive_table(StatusOr<TableUpdate> update);
-  Status adopt_table(TableUpdate update);
+  Task<Status> receive_table(StatusOr<TableUpdate> update, const ArrayState& previous);
+  // Where `previous` has the same configuration, it is not decoded again.
+  Status adopt_table(TableUpdate update, const ArrayState& previous);
+  Status check_volumes_kept(const std::map<VolumeId, Reservation>& updates) const;
+  Status replace_state(const ArrayState& previous);
 
   Reactor& reactor_;
   SecretSealer sealer_;
@@ -62,8 +65,9 @@ class StateStore {
   ArrayState state_;  // Decoded from table_.
   uint64_t announced_generation_ = 0;
   bool is_outcome_unknown_ = true;
-  // The volumes that the last transaction gave up. Losing any other means being fenced.
-  std::set<VolumeId> released_volume_ids_;
+  // The volumes that the last transaction gave up. Losing any other means being fenced. They
+  // ascend.
+  std::vector<VolumeId> released_volume_ids_;
 };
 
 }  // namespace dyad

@@ -6,13 +6,31 @@
 
 namespace dyad {
 
+namespace {
+
+// It includes those that have no reservation yet, which only a new array has.
+std::vector<const wire::VolumeConfig*> list_partition_volumes(const ArrayState& state,
+                                                              PartitionId partition_id) {
+  std::vector<const wire::VolumeConfig*> volumes;
+  if (std::cmp_less(state.volumes.size(), count_stored_volumes(*state.config))) {
+    volumes = list_stored_volumes(*state.config);
+    std::erase_if(volumes, [&](const wire::VolumeConfig* volume) {
+      return !has_family(*volume) || get_partition_id(*state.config, *volume) != partition_id;
+    });
+    return volumes;
+  }
+  for (const VolumeId volume_id : state.partitions.at(partition_id).volume_ids) {
+    volumes.push_back(state.volumes.at(volume_id).config);
+  }
+  return volumes;
+}
+
+}  // namespace
+
 VersionAssignment make_version_assignment(const ArrayState& state, PartitionId partition_id) {
   std::vector<VolumeVersions> volumes;
   std::vector<FamilyVersion> retained;
-  for (const wire::VolumeConfig* volume : list_stored_volumes(*state.config)) {
-    if (!has_family(*volume) || get_partition_id(*state.config, *volume) != partition_id) {
-      continue;
-    }
+  for (const wire::VolumeConfig* volume : list_partition_volumes(state, partition_id)) {
     volumes.push_back({.volume_id = volume->id(),
                        .family_id = volume->family_id(),
                        .origin_version_id = volume->origin_version_id(),

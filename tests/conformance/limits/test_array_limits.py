@@ -2,6 +2,7 @@
 
 import json
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -51,6 +52,18 @@ def test_snapshot_and_schedule_counts_are_limited(lab, start_capped_lab):
         lambda status: any("limit of 65536" in warning["cause"] for warning in status["warnings"]),
         "the warning that a schedule has skipped a snapshot",
     )
+
+
+def test_concurrent_lists_of_a_full_array_leave_the_status_available(lab):
+    host_nqns = [f"{NQN_PREFIX}{index}" for index in range(256)]
+    lab.create(volumes=1024, volume_size="1MiB", host_nqn=host_nqns)
+    lab.wait_until_balanced()
+    with ThreadPoolExecutor(8) as executor:
+        tables = [executor.submit(lab.run_command, "host", "list") for _ in range(8)]
+        assert lab.get_status()["state"] == "redundant"
+        assert [table.result().stdout.count("(all)") for table in tables] == 8 * [256]
+    _, reply = send_request(lab, "a", "GET", "/v1/hosts")
+    assert {(len(host["volumes"]), len(host["luns"])) for host in reply["hosts"]} == {(1024, 1024)}
 
 
 def test_sizes_names_and_portals_are_limited(lab, start_capped_lab):

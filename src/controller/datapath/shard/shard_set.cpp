@@ -93,6 +93,9 @@ void ShardSet::post_reservation_change(Reactor& origin, ReservationChange change
 std::vector<std::vector<VolumeAssignment>> ShardSet::split_assignments(
     std::vector<VolumeAssignment> assignments) const {
   std::vector<std::vector<VolumeAssignment>> parts(options_.shard_count);
+  for (std::vector<VolumeAssignment>& part : parts) {
+    part.reserve(divide_round_up(assignments.size(), parts.size()) + 1);
+  }
   for (VolumeAssignment& assignment : assignments) {
     parts[get_shard_index(assignment.target.volume_id)].push_back(std::move(assignment));
   }

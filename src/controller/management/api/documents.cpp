@@ -247,22 +247,33 @@ Json describe_drives(const ArrayView& view) {
   return drives;
 }
 
-Json describe_host(const ArrayView& view, const wire::HostConfig& host) {
-  const std::map<VolumeId, uint32_t> luns = list_luns(*view.config, host);
-  Json volume_names = Json::array();
-  Json read_only_names = Json::array();
-  Json lun_by_name = Json::object();
+Json describe_host(const ArrayView& view, const wire::HostConfig& host, bool is_brief) {
+  const std::map<VolumeId, uint32_t> luns =
+      is_brief ? std::map<VolumeId, uint32_t>() : list_luns(*view.config, host);
+  Json::array_t volume_names;
+  Json::array_t read_only_names;
+  Json::object_t lun_by_name;
+  lun_by_name.reserve(luns.size());
   for (const wire::VolumeConfig& volume : view.config->volumes()) {
-    if (const auto entry = luns.find(volume.id()); entry != luns.end()) {
-      volume_names.push_back(volume.name());
-      lun_by_name[volume.name()] = get_host_visible_lun(entry->second);
-      if (is_mapping_read_only(host, volume.id())) {
-        read_only_names.push_back(volume.name());
-      }
+    if (!is_volume_mapped(host, volume.id())) {
+      continue;
+    }
+    if (!is_brief) {
+      // The names are unique, so this skips the linear search of operator[].
+      lun_by_name.emplace_back(volume.name(), get_host_visible_lun(luns.at(volume.id())));
+    }
+    if (!is_brief || !host.maps_all_volumes()) {
+      volume_names.emplace_back(volume.name());
+    }
+    if (is_mapping_read_only(host, volume.id())) {
+      read_only_names.emplace_back(volume.name());
     }
   }
   Json document = summarize_host(view, host);
-  document["luns"] = std::move(lun_by_name);
+  document.get_ref<Json::object_t&>().reserve(2 * document.size());  // Growth copies all values.
+  if (!is_brief) {
+    document["luns"] = std::move(lun_by_name);
+  }
   document["group"] = host.group();
   document["skips_relogin_delay"] = host.skips_relogin_delay();
   document["volumes"] = std::move(volume_names);

@@ -13,7 +13,8 @@ Json describe_volume(const ArrayView& view, const wire::VolumeConfig& volume);
 Json describe_volumes(const ArrayView& view);
 Json describe_drives(const ArrayView& view);
 // Includes the names of the host's volumes, which describe_array omits.
-Json describe_host(const ArrayView& view, const wire::HostConfig& host);
+// A brief document has no `luns`, and no `volumes` for a host that maps all of them.
+Json describe_host(const ArrayView& view, const wire::HostConfig& host, bool is_brief = false);
 
 Json describe_upgrade(const ArrayView& view);
 Json describe_image(const wire::FirmwareImage& image);

@@ -9,10 +9,12 @@ namespace dyad::api {
 namespace {
 
 StatusOr<Json> handle_list_hosts(RequestContext& context, const std::string&) {
+  ASSIGN_OR_RETURN(const RequestFields fields, context.read_fields({"brief"}));
+  ASSIGN_OR_RETURN(const bool is_brief, fields.get_value<bool>("brief", false));
   ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
   Json hosts = Json::array();
   for (const wire::HostConfig& host : view.config->hosts()) {
-    hosts.push_back(describe_host(view, host));
+    hosts.push_back(describe_host(view, host, is_brief));
   }
   return Json{{"hosts", std::move(hosts)}};
 }
