@@ -77,6 +77,7 @@ Why a part has its design, and which alternatives were rejected.
 - [Encrypting secrets on the drives, and retiring a machine](decisions/sealed-secrets.md)
 - [Shutdown, and recovery with data loss](decisions/shutdown-and-recovery.md)
 - [A snapshot is one transaction after its barriers, and a deleted volume stays a volume](decisions/snapshot-control-plane.md)
+- [Space by version, and one rule for a full pool](decisions/space-accounting.md)
 - [The store's interfaces, and its stripes](decisions/store-interfaces-and-stripes.md)
 - [Cache files that change under a controller](decisions/swapped-cache-files.md)
 - [Telemetry: where to measure, and where to keep events](decisions/telemetry.md)

@@ -21,6 +21,10 @@ PREVIOUS_PROGRAM_DIRECTORY = BUILD_DIRECTORY / "previous/bin"
 SMALL_ARRAY_OPTIONS = {"volumes": 4, "volume_size": "16MiB", "cache_size": "64MiB"}
 
 
+def has_warning(status, code):
+    return any(warning["code"] == code for warning in status["warnings"])
+
+
 def run_program(*arguments, check=True, timeout=600, **options):
     """Returns the CompletedProcess, with text output. With check, asserts exit code 0."""
     command = [str(argument) for argument in arguments]

@@ -254,6 +254,7 @@ int64_t choose_drive_megabytes(const BenchmarkOptions& options, double total_rat
 // dirty data, a fill and the load, with parity and metadata.
 uint64_t estimate_cycle_bytes(const BenchmarkOptions& options, double total_rate) {
   constexpr double overhead_factor = 1.3;
+  constexpr double cache_count = 3.2;  // With what the enclosure keeps free for destage.
   constexpr Duration fill_and_resync_duration = 15s;
   const std::chrono::duration<double> duration = fill_and_resync_duration + options.event_duration +
                                                  options.solo_duration.value_or(0s) +
@@ -261,7 +262,7 @@ uint64_t estimate_cycle_bytes(const BenchmarkOptions& options, double total_rate
   const double write_rate =
       total_rate * (options.has_uniform_writes ? 1 : 1 - skewed_read_fraction);
   return static_cast<uint64_t>(overhead_factor *
-                               (2 * static_cast<double>(options.get_cache_bytes()) +
+                               (cache_count * static_cast<double>(options.get_cache_bytes()) +
                                 write_rate * page_bytes * duration.count()));
 }
 

@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from firmware_images import make_level_3_image
-from lab_harness import DYAD, PREVIOUS_PROGRAM_DIRECTORY, run_program, wait_until
+from lab_harness import DYAD, PREVIOUS_PROGRAM_DIRECTORY, has_warning, run_program, wait_until
 
 MIB = 1 << 20
 HOST_NQN = "nqn.2025-01.example.dyad:enclosure-files"
@@ -31,10 +31,6 @@ def wait_for_refusal(lab, cause):
 def accept_data_loss(lab):
     config_path = lab.directory / "enclosure.toml"
     run_program(DYAD.with_name("dyad-enclosure"), "--config", config_path, "--accept-data-loss")
-
-
-def has_warning(status, code):
-    return any(warning["code"] == code for warning in status["warnings"])
 
 
 @pytest.mark.parametrize("options", [{}, PREVIOUS_ENCLOSURE_OPTIONS], ids=["current", "previous"])

@@ -4,13 +4,14 @@ import errno
 import json
 import os
 import shutil
+import subprocess
 from contextlib import contextmanager
 
 import pytest
 
 from api_harness import send_request
 from firmware_images import pack_image
-from lab_harness import DYAD, run_program, wait_until
+from lab_harness import DYAD, has_warning, run_program, wait_until
 
 HOST_NQN = "nqn.2025-01.example.dyad:storage-faults"
 HOST_FLAGS = [f"--host-nqn={HOST_NQN}", "--path-policy=all-paths"]
@@ -135,6 +136,30 @@ def test_writes_survive_a_full_drive_file_system(lab, file_system, restarted_nod
         lab.wait_until_balanced()
         lab.wait_for_writes(500)
     verify_drives(lab, history)
+
+
+def test_full_tmpfs_holds_writes_until_a_discard(lab, file_system):
+    sizes = {"volumes": 2, "volume_size": "256MiB", "cache_size": "16MiB", "drive_size": "256MiB"}
+    lab.create(**ARRAY_OPTIONS | sizes, drive_dir=file_system)
+    lab.run_job("prefill", "filename=vol2 rw=write bs=128k size=100m", *HOST_FLAGS)
+    command, history = lab.write_job(
+        "fill", "filename=vol1 rw=write bs=128k size=100m rate_iops=250"
+    )
+    with subprocess.Popen([*command, *HOST_FLAGS]) as process:
+        try:
+            status = lab.wait_for_status(
+                lambda status: (
+                    has_warning(status, "drive_space_exhausted") and status["dirty_bytes"] == 0
+                ),
+                "all admitted writes to be destaged",
+            )
+            assert status["pool"]["tolerated_drive_failures"] == 2
+            lab.run_job("discard", "filename=vol2 rw=trim bs=128m", *HOST_FLAGS)
+            assert process.wait(timeout=60) == 0
+        finally:
+            process.kill()
+    read_history = lab.run_job("read", "filename=vol1 rw=read bs=128k size=100m", *HOST_FLAGS)
+    run_program(DYAD, "check", history, read_history)
 
 
 @BOTH_LAYOUTS

@@ -192,7 +192,8 @@ size_t count_spare_regions(const wire::ArrayConfig& config) {
   const StoreGeometry geometry = get_store_geometry(store);
   if (geometry.parity_count == 0 ||
       std::ranges::any_of(store.drives(), &wire::DriveConfig::failed) ||
-      sum_volume_bytes(config) <= compute_usable_bytes(config)) {
+      (sum_volume_bytes(config) <= compute_usable_bytes(config) &&
+       std::ranges::none_of(config.volumes(), &wire::VolumeConfig::snapshot_count))) {
     return 0;
   }
   const uint64_t column_count =

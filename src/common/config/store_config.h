@@ -61,7 +61,7 @@ uint64_t compute_usable_bytes(const wire::ArrayConfig& config);
 // Returns how much of each drive the store needs for a usable capacity of `data_bytes`.
 uint64_t compute_required_drive_bytes(const wire::ArrayConfig& config, uint64_t data_bytes);
 // Returns how many regions no partition gets until a drive has failed, so that a rebuild has room.
-// It is 0 unless the pool is overcommitted: the usable capacity already leaves that space.
+// It is 0 without overcommitment or snapshots: the usable capacity already leaves that space.
 size_t count_spare_regions(const wire::ArrayConfig& config);
 uint64_t sum_volume_bytes(const wire::ArrayConfig& config);
 

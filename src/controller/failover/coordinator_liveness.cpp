@@ -297,6 +297,7 @@ Observations Coordinator::observe() const {
       get_slot_config(*state.config, get_partner(access.slot)).drained() &&
       observations.partition_ids_requested_by_peer.empty();
   observations.do_both_have_batteries = do_both_have_batteries();
+  observations.is_mirror_link_down = detector_.is_mirror_link_down();
   return observations;
 }
 

@@ -71,9 +71,12 @@ class PartitionPlanner {
   // A cause to fence the holder from one volume fences it from the partition.
   std::optional<Holder> plan_takeover() {
     const bool may_take =
-        !partition_.is_serving || std::ranges::any_of(members_, [&](const Member& member) {
-          return is_served(member) && planner_.should_take_over(*member.volume);
-        });
+        !partition_.is_serving ||
+        std::ranges::any_of(members_,
+                            [&](const Member& member) {
+                              return is_served(member) && planner_.should_take_over(*member.volume);
+                            }) ||
+        must_take_for_offline_volume();
     bool must_fence_holder = false;
     for (Member& member : members_) {
       if (is_served(member) ? may_take : planner_.should_take_over(*member.volume)) {
@@ -85,6 +88,26 @@ class PartitionPlanner {
     return must_fence_holder || has_step(Transition::fenced) || should_claim_idle_partition()
                ? std::optional(self_.get_self())
                : std::nullopt;
+  }
+
+  // Without a session, no handover brings the partition to the only controller that can recover one
+  // of its volumes. The holder then exits, so this one must be able to take all that it serves.
+  bool must_take_for_offline_volume() const {
+    const auto can_take_over = [&](const VolumeState& volume) {
+      return planner_.choose_takeover_step(volume) == Transition::fenced &&
+             !self_.recently_failed_volume_ids.contains(volume.config->id());
+    };
+    const auto is_offline = [&](const Member& member) {
+      return !is_served(member) && planner_.should_take_over(*member.volume);
+    };
+    return self_.is_mirror_link_down && !self_.session &&
+           std::ranges::any_of(members_, is_offline) &&
+           std::ranges::all_of(
+               members_, [&](const Member& member) { return can_take_over(*member.volume); }) &&
+           std::ranges::all_of(state_.volumes, [&](const auto& entry) {
+             return !entry.second.is_held_by(partition_.reservation.holder_boot_id) ||
+                    can_take_over(entry.second);
+           });
   }
 
   // An offline volume's former holder may delay a configuration change, whoever has the partition.

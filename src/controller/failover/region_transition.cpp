@@ -24,18 +24,23 @@ struct RegionChange {
   size_t optional_count = 0;  // Beyond the missing ones.
   size_t returned_count = 0;
   size_t granted_count = 0;
+  bool has_no_spare_region = false;
 
   bool is_due(Duration time_since_change) const {
     const size_t stored_count = partition->config->missing_region_count();
+    const bool was_declined = partition->config->has_no_spare_region();
     return returned_count + granted_count > 0 || missing_count > stored_count ||
-           (missing_count < stored_count && time_since_change >= shortage_decrease_delay);
+           (has_no_spare_region && !was_declined) ||
+           ((missing_count < stored_count || has_no_spare_region != was_declined) &&
+            time_since_change >= shortage_decrease_delay);
   }
 };
 
 RegionChange remove_returned_regions(const PartitionState& partition,
                                      const PartitionProgress& progress) {
   RegionChange change{.partition = &partition,
-                      .regions = list_extents(partition.config->regions())};
+                      .regions = list_extents(partition.config->regions()),
+                      .has_no_spare_region = progress.has_no_spare_region};
   change.returned_count = std::erase_if(change.regions, [&](const Extent& region) {
     return std::ranges::count(progress.returned_regions, region) > 0;
   });
@@ -99,6 +104,7 @@ void add_region_change(const RegionChange& change, wire::StoreConfig& store,
     *config.add_regions() = to_extent_config(region);
   }
   config.set_missing_region_count(static_cast<uint32_t>(change.missing_count));
+  config.set_has_no_spare_region(change.has_no_spare_region);
   Reservation& reservation = transition.transaction.updates[id] = change.partition->reservation;
   reservation.extents = list_partition_extents(config);
   transition.volume_counts[Transition::region_granted] += change.granted_count;
@@ -210,6 +216,12 @@ std::vector<PartitionAssignment> make_partition_assignments(const ArrayState& st
                                  : 0,
          .may_grow = free_count > spare_count,
          .pool_shortage_region_count = static_cast<uint32_t>(shortage_count),
+         .may_get_returned_regions = std::ranges::any_of(store.partitions(),
+                                                         [&](const wire::PartitionConfig& other) {
+                                                           return other.id() !=
+                                                                      partition.config->id() &&
+                                                                  !other.has_no_spare_region();
+                                                         }),
          .family_ids = list_family_ids(store, id),
          .versions = make_version_assignment(state, id)});
   }

@@ -45,6 +45,8 @@ struct Observations {
   std::set<VolumeId> volume_ids_to_fence;
   // This controller's cache and that of the session's peer survive a power loss.
   bool do_both_have_batteries = false;
+  // Both controllers have served for a while without a session, so no handover is to be expected.
+  bool is_mirror_link_down = false;
 
   SessionId get_session_id() const { return session ? session->session_id : 0; }
   Holder get_self() const { return {.slot = slot, .boot_id = boot_id}; }

@@ -201,10 +201,7 @@ class FileDrives final : public Drives {
     return space_;
   }
 
-  // On tmpfs, a reserve would take as much memory as a third cache.
-  void set_reserve_bytes(uint64_t reserve_bytes) override {
-    reserve_bytes_ = is_sync_required_ ? reserve_bytes : 0;
-  }
+  void set_reserve_bytes(uint64_t reserve_bytes) override { reserve_bytes_ = reserve_bytes; }
 
   std::shared_ptr<const wire::DriveInventory> poll_inventory(
       const ReservationTable& table) override {
@@ -375,7 +372,8 @@ class FileDrives final : public Drives {
       drive.file->check_file().IgnoreError();
     }
     const TimePoint now = std::chrono::steady_clock::now();
-    const FileSystemSpace space = reserve_.update_reserve(reserve_bytes_, now);
+    const FileSystemSpace space = is_sync_required_ ? reserve_.update_reserve(reserve_bytes_, now)
+                                                    : reserve_.update_without_file(reserve_bytes_);
     const std::lock_guard lock(space_mutex_);
     space_ = space;
     next_measurement_time_ = now + space_measurement_interval;

@@ -86,6 +86,19 @@ FileSystemSpace SpaceReserve::update_reserve(uint64_t reserve_bytes, TimePoint n
           .is_exhausted = is_exhausted_};
 }
 
+FileSystemSpace SpaceReserve::update_without_file(uint64_t reserve_bytes) {
+  FileSystemSpace space = update_reserve(0, {});
+  // Destage also writes parity and metadata.
+  const uint64_t min_free_bytes = std::min(reserve_bytes * 3 / 2, space.total_bytes / 4);
+  space.is_exhausted =
+      space.free_bytes < min_free_bytes + (is_short_without_file_ ? min_free_bytes / 8 : 0);
+  if (std::exchange(is_short_without_file_, space.is_exhausted) != space.is_exhausted) {
+    log_warning("the drives' file system has free_bytes={}, so new writes {}", space.free_bytes,
+                space.is_exhausted ? "wait" : "continue");
+  }
+  return space;
+}
+
 void SpaceReserve::allocate_file(uint64_t reserve_bytes) {
   file_.reset(::openat(directory_.get(), reserve_file_name, O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (::fallocate(file_.get(), 0, 0, static_cast<off_t>(reserve_bytes)) == 0) {

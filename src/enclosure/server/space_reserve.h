@@ -23,6 +23,9 @@ class SpaceReserve {
   // It begins with `reserve_bytes`, and grows to cover metadata if that takes at most half the
   // space.
   FileSystemSpace update_reserve(uint64_t reserve_bytes, TimePoint now);
+  // For a tmpfs, where a file would take as much memory as another cache. It reports exhaustion
+  // while the free space itself is too small for `reserve_bytes`.
+  FileSystemSpace update_without_file(uint64_t reserve_bytes);
 
  private:
   void allocate_file(uint64_t reserve_bytes);
@@ -35,6 +38,7 @@ class SpaceReserve {
   // Writes resume only once this much fits again, or they would use up what was freed for destage.
   uint64_t released_bytes_ = 0;
   bool is_exhausted_ = false;
+  bool is_short_without_file_ = false;
   TimePoint release_time_;
 };
 

@@ -78,7 +78,7 @@ class SimulatedArray {
   // Returns whether a command has waited for over two thirds of its pause limit.
   bool has_approached_pause_limit() const { return has_approached_pause_limit_; }
 
-  // Meanwhile writes may fail for lack of space, and no pause limit applies (KI-79).
+  // Meanwhile writes may fail for lack of space, and no pause limit applies.
   void set_pool_may_fill(bool may_fill);
   uint64_t count_refused_writes() const;
 

@@ -90,5 +90,21 @@ TEST_F(RebuildSpace, RestoresProtectionInAPoolThatRefusesWrites) {
   EXPECT_EQ(count_tolerated_failures(array.get_stored_config().store(), {}), 2);
 }
 
+TEST_F(RebuildSpace, KeepsItsSpaceFromHostsThatFillThePool) {
+  write_usable_capacity();
+  // Its reads are late, so the hosts fill the pool first.
+  for (DriveFault& fault : array.get_enclosure().get_drive_faults()) {
+    fault.extra_read_delay = 40ms;
+  }
+  array.get_enclosure().get_drive_faults().at(3) = failed_drive;
+  ASSERT_OK(administrator.wait_for_result(administrator.fail_drive(3)));
+  for (bool is_written = true; is_written; written_bytes += chunk_bytes) {
+    ASSERT_OK_AND_ASSIGN(is_written, try_write(written_bytes, chunk_bytes));
+  }
+  array.get_enclosure().get_drive_faults().fill({});
+  EXPECT_OK(
+      array.poll_until([&] { return !is_rebuilding(array.get_stored_config().store()); }, 30s));
+}
+
 }  // namespace
 }  // namespace dyad::sim

@@ -1,4 +1,5 @@
 // What only the volumes of format level 4 do. CTest also runs the failover tests at that level.
+#include "controller/control_plane/pool_space.h"
 #include "controller/store/format/partition_assignment.h"
 #include "sim/array/store_faults.h"
 #include "sim/scenarios/slow_destage_scenario.h"
@@ -86,8 +87,8 @@ class FullPool : public StoreScenario {
   Duration refusal_latency{};  // Of the last write that fill_pool submitted.
 };
 
-TEST_F(FullPool, RefusesWritesAfterOneWaitForARegion) {
-  EXPECT_LT(refusal_latency, 2500ms);
+TEST_F(FullPool, RefusesWritesOnceNoOtherPartitionHasASpareRegion) {
+  EXPECT_LT(refusal_latency, 500ms);
 
   const Duration start_time = array.get_simulation().get_time();
   ASSERT_OK_AND_ASSIGN(const history::WriteId result,
@@ -114,6 +115,59 @@ TEST_F(FullPool, ZeroingSectorsOfUnwrittenBlocksTakesNoSpace) {
     ASSERT_OK(array.run_io(
         {OperationType::write_zeroes, 1, written_bytes + index * page_bytes, sector_bytes}));
   }
+  EXPECT_OK(wait_until_clean());
+}
+
+TEST_F(FullPool, PartitionsStopExchangingRegionsUnderLoad) {
+  ASSERT_OK(fill_pool(2));
+  b.kill();
+  Simulation& simulation = array.get_simulation();
+  const size_t start_count = simulation.count_messages("region_returned");
+  for (uint64_t index = 0; index < 400; ++index) {
+    const auto volume_id = static_cast<VolumeId>(1 + index % 2);
+    ASSERT_OK(array.run_io({OperationType::deallocate, volume_id, index / 2 * page_bytes}));
+    ASSERT_OK(array.write_block({volume_id, index / 2}));
+    ASSERT_OK(array.run_for(20ms));
+  }
+  EXPECT_LE(simulation.count_messages("region_returned") - start_count, 8U);
+}
+
+TEST_F(FullPool, DeletingASnapshotFreesWhatOnlyItReads) {
+  ASSERT_OK(array.run_io({OperationType::deallocate, 1, 0, written_bytes}));
+  ASSERT_OK(array.run_for(3s));
+  const auto shared_bytes = static_cast<uint32_t>(round_down(usable_bytes / 2, page_bytes));
+  for (uint64_t index = 0; index < shared_bytes / page_bytes; ++index) {
+    ASSERT_OK(array.write_block({1, index}));
+  }
+  ASSERT_OK(administrator.wait_for_result(administrator.create_snapshot({.name = "old"}, {1})));
+  ASSERT_OK_AND_ASSIGN(const uint64_t block_count, fill_pool(1));
+  const auto has_snapshot_bytes = [&](uint64_t expected_bytes) {
+    return measure_pool_space(b.get_control_plane()->get_view()).snapshot_bytes == expected_bytes;
+  };
+  EXPECT_OK(array.poll_until([&] { return has_snapshot_bytes(shared_bytes); }, 10s));
+
+  ASSERT_OK(administrator.wait_for_result(administrator.delete_snapshot("old")));
+  EXPECT_OK(array.poll_until([&] { return has_snapshot_bytes(0); }, 2s));
+  for (uint64_t index = 0; index < shared_bytes / page_bytes / 2; ++index) {
+    ASSERT_OK_AND_ASSIGN(const history::WriteId result,
+                         array.write_block({1, block_count + index}));
+    ASSERT_NE(result, lost_contents) << index;
+  }
+}
+
+TEST_F(FullPool, ZeroingSectorsThatASnapshotSharesCannotStopDestage) {
+  const uint64_t shared_bytes = round_down(usable_bytes / 2, page_bytes);
+  ASSERT_OK(array.run_io({OperationType::deallocate, 1, shared_bytes, written_bytes}));
+  ASSERT_OK(array.run_for(3s));
+  ASSERT_OK(administrator.wait_for_result(administrator.create_snapshot({.name = "old"}, {1})));
+  ASSERT_OK(fill_pool(2));
+  const uint64_t refusal_count = array.count_refused_writes();
+  for (uint64_t offset = 0; offset < shared_bytes; offset += page_bytes) {
+    ASSERT_OK(array.run_io({OperationType::write_zeroes, 1, offset, sector_bytes}));
+  }
+  EXPECT_GT(array.count_refused_writes(), refusal_count);
+  ASSERT_OK(array.run_io({OperationType::deallocate, 1, 0, written_bytes}));
+  EXPECT_EQ(array.read_block({1, 0}).value_or(1), history::WriteId{0});
   EXPECT_OK(wait_until_clean());
 }
 

@@ -36,7 +36,8 @@ struct DestageGoal {
 
 enum class WriteSpace : uint8_t {
   available,
-  pending,  // The write must wait: the store is opening, or is reclaiming space.
+  opening,  // The write must wait for the store.
+  pending,  // The write must wait for space that is on its way.
   full,     // Nothing is left to reclaim. Only a discard, a deletion or more capacity helps.
 };
 
@@ -56,8 +57,12 @@ class BackingStore {
   virtual std::unique_ptr<CopySource> create_copy_source() = 0;
 
   // Call it before records with sectors are appended, in the same callback (rule S9). It is cheap,
-  // and an `available` that no append follows costs nothing. Discards need no call.
+  // and an `available` that no append follows costs nothing.
   virtual WriteSpace admit_records(uint64_t /*record_count*/) { return WriteSpace::available; }
+  // The same for a discard that covers only a part of `page_count` pages.
+  virtual WriteSpace admit_partial_discards(uint64_t /*page_count*/) {
+    return WriteSpace::available;
+  }
   // Returns 1, or less as writes outrun the freeing of space. See compute_required_wait.
   virtual double get_headroom() const { return 1; }
 

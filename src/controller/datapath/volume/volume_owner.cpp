@@ -256,7 +256,7 @@ Admission VolumeOwner::append_slice(IoRequest& request, const WriteGrant& grant,
     return Admission::needs_cache_space;
   }
   const WriteSpace space = request.operation == IoOperation::zero
-                               ? WriteSpace::available
+                               ? admit_discard(request)
                                : store_->admit_records(record_count);
   if (space != WriteSpace::available) {
     return refuse_for_space(space, now);
@@ -300,8 +300,17 @@ void VolumeOwner::order_copies(const IoRequest& request) {
   }
 }
 
+WriteSpace VolumeOwner::admit_discard(const IoRequest& request) {
+  const uint64_t end_offset = request.offset_bytes + request.length_bytes;
+  const int page_count =
+      (request.offset_bytes % page_bytes != 0 ? 1 : 0) + (end_offset % page_bytes != 0 ? 1 : 0);
+  return page_count > 0 ? store_->admit_partial_discards(page_count) : WriteSpace::available;
+}
+
 Admission VolumeOwner::refuse_for_space(WriteSpace space, TimePoint now) {
-  shard_.conditions.report_condition(ConditionLog::store_full, log_.get_volume_id(), now);
+  if (space != WriteSpace::opening) {
+    shard_.conditions.report_condition(ConditionLog::store_full, log_.get_volume_id(), now);
+  }
   if (space != WriteSpace::full || !reads_.can_confirm_failure()) {
     return Admission::blocked;
   }

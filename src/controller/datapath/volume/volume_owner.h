@@ -100,6 +100,7 @@ class VolumeOwner {
   GhostVerdict check_ghost(const IoRequest& request, TimePoint proof_time) const;
   Admission append_slice(IoRequest& request, const WriteGrant& grant, TimePoint now);
   void order_copies(const IoRequest& request);
+  WriteSpace admit_discard(const IoRequest& request);
   // Holds the first queued write back, or fails it if the store is full (rule S9).
   Admission refuse_for_space(WriteSpace space, TimePoint now);
   void add_read_barrier(const IoRequest& write, Lsn lsn);

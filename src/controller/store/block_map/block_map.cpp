@@ -46,6 +46,7 @@ void BlockMap::drop_family(FamilyId family_id) {
 void BlockMap::request_sweep(FamilyId family_id) {
   CHECK_LE(family_id, max_family_id);
   levels_.memtable.request_sweep(family_id);
+  ++context_.counters.sweep_count;
 }
 
 bool BlockMap::is_memtable_full() const {

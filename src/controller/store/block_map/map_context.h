@@ -17,6 +17,9 @@ struct MapServices {
   PageReader& reader;
   MapPageCache& cache;
   const VersionCatalog& catalog;
+  // A predicate for the context's condition. A merge that no flush waits for needs it for each
+  // step.
+  std::function<bool()> allows_merge = [] { return true; };
 };
 
 class MapContext : public MapServices {

@@ -43,6 +43,7 @@ struct BlockMapStatistics {
   uint64_t merge_debt_bytes = 0;  // An upper estimate of what the merges that are due will write.
   uint64_t written_page_count = 0;
   uint64_t merge_step_count = 0;
+  uint64_t sweep_count = 0;      // Of requests.
   uint64_t lost_page_count = 0;  // Reads that found a page lost or malformed.
 };
 

@@ -133,6 +133,8 @@ Task<> MapWriter::run_merges() {
     // A step reads each leaf with a command, and writes it in a stripe.
     const PacedStep step =
         co_await merge_job_.begin_step(compute_drive_cost(leaf_count, 2 * leaf_count * page_bytes));
+    co_await condition_.wait_until(
+        [this] { return context_.allows_merge() || levels_.runs.size() >= max_run_count; });
     co_await run_merge_step();
     if (++context_.counters.merge_step_count % root_interval_step_count == 0) {
       co_await context_.root.commit_root();

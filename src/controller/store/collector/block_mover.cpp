@@ -4,6 +4,7 @@
 #include "common/base/work_meter.h"
 #include "common/format/checksum_table.h"
 #include "controller/store/runtime/command_batch.h"
+#include "controller/store/stripe/stream_writer.h"
 #include "controller/store/stripe/unit_state.h"
 
 namespace dyad {
@@ -152,7 +153,8 @@ Task<> BlockMover::copy_window(const ReadWindow& window) {
       continue;
     }
     if (open_batch_ == nullptr && spare_batches_.empty()) {
-      open_batch_ = std::make_unique<MoveBatch>(writer_.get_stripe_page_count());
+      open_batch_ = std::make_unique<MoveBatch>(
+          get_stripe_capacity(services_.context.get_geometry(), data_width_));
     } else if (open_batch_ == nullptr) {
       open_batch_ = std::move(spare_batches_.back());
       spare_batches_.pop_back();

@@ -15,6 +15,8 @@ class BlockMover {
   BlockMover(const BlockServices& services, PageWriter& writer)
       : services_(services), writer_(writer), writes_(services.context.condition) {}
 
+  // Batches fill the stripes of this width, since padding would take what a round has freed.
+  void set_data_width(uint32_t data_width) { data_width_ = data_width; }
   // `entries` are in the summary of the closed segment `layout`. Their moves may wait for those of
   // later calls, with which they share stripes.
   Task<> move_live_pages(const SegmentLayout& layout, std::span<const SummaryEntry> entries);
@@ -49,6 +51,7 @@ class BlockMover {
 
   const BlockServices services_;
   PageWriter& writer_;
+  uint32_t data_width_ = 1;
   // The buffers exist only between the first move and publish_moves.
   std::vector<std::byte> read_buffer_;
   std::unique_ptr<MoveBatch> open_batch_;

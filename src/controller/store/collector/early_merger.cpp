@@ -28,6 +28,10 @@ void EarlyMerger::note_plan(const SpacePlan& plan, const DestageStatistics& stat
   }
 }
 
+bool EarlyMerger::is_merging() const {
+  return is_urgent_merge_running_ || may_have_many_dead_pages() || map_.get_statistics().has_sweeps;
+}
+
 bool EarlyMerger::may_have_many_dead_pages() const {
   const uint64_t threshold = plan_.used_page_count / early_merge_divisor + plan_.segment_page_count;
   const double max_used_count = early_merge_fill * static_cast<double>(plan_.allocated_page_count);
@@ -44,7 +48,9 @@ Task<> EarlyMerger::run_urgent_merges() {
   for (;;) {
     co_await context_.condition.wait_until([this] { return may_have_many_dead_pages(); });
     merged_statistics_ = statistics_;
+    is_urgent_merge_running_ = true;
     co_await map_.finish_merges();
+    is_urgent_merge_running_ = false;
     co_await context_.condition.sleep_for(merge_check_interval);
   }
 }

@@ -15,6 +15,8 @@ class EarlyMerger {
   void open();
   // Call it with each plan.
   void note_plan(const SpacePlan& plan, const DestageStatistics& statistics);
+  // Returns whether dead pages are about to be found.
+  bool is_merging() const;
 
  private:
   bool may_have_many_dead_pages() const;
@@ -28,6 +30,7 @@ class EarlyMerger {
   DestageStatistics statistics_;
   DestageStatistics merged_statistics_;  // As of the last urgent merge.
   TimePoint change_time_;                // Of statistics_.
+  bool is_urgent_merge_running_ = false;
   TaskGroup tasks_{context_.condition};
 };
 

@@ -1,6 +1,7 @@
 #include "controller/store/collector/segment_collector.h"
 
 #include "common/base/log.h"
+#include "controller/store/stripe/stream_writer.h"
 
 namespace dyad {
 namespace {
@@ -16,6 +17,7 @@ constexpr Duration max_round_duration = 200ms;
 }  // namespace
 
 Task<RoundResult> SegmentCollector::run_round(RoundLimits limits) {
+  mover_.set_data_width(get_data_width());
   RoundResult result;
   std::vector<SegmentHold> holds;
   std::vector<SegmentId> data_victim_ids;
@@ -47,7 +49,10 @@ Task<RoundResult> SegmentCollector::run_round(RoundLimits limits) {
       co_await services_.context.condition.sleep_for({});  // The next choice may rate all segments.
       continue;
     }
+    planned_page_count_ = mover_.get_moved_page_count() +
+                          (victim->stream == StreamKind::map ? 0 : victim->live_page_count);
     co_await empty_segment(*victim);
+    planned_page_count_ = 0;
     ++result.victim_count;
     job_.charge_step(compute_drive_cost(victim->layout.get_column_count(),
                                         uint64_t{2} * victim->live_page_count * page_bytes));
@@ -110,8 +115,29 @@ bool SegmentCollector::has_room_for(const SegmentInfo& victim, const RoundLimits
   }
   return get_round_page_count() + victim.live_page_count <= limits.max_moved_page_count &&
          mover_.get_unwritten_page_count() + victim.live_page_count <=
-             table_.get_available_bytes(StreamKind::moved) /
-                 std::max<uint64_t>(table_.get_usage().segment_bytes, 1) * victim.page_capacity;
+             count_available_pages(victim.page_capacity);
+}
+
+uint32_t SegmentCollector::get_data_width() const {
+  return std::max<uint32_t>(
+      table_.get_usage().segment_bytes / services_.context.get_geometry().unit_bytes, 1);
+}
+
+uint64_t SegmentCollector::count_available_pages(uint64_t segment_page_count) const {
+  return table_.get_available_bytes(StreamKind::moved) /
+         std::max<uint64_t>(table_.get_usage().segment_bytes, 1) * segment_page_count;
+}
+
+bool SegmentCollector::has_spare_room() const {
+  const uint64_t unwritten_count =
+      mover_.get_unwritten_page_count() +
+      subtract_saturating(planned_page_count_, mover_.get_moved_page_count());
+  if (unwritten_count == 0) {
+    return true;
+  }
+  const uint64_t segment_page_count =
+      get_page_capacity(services_.context.get_geometry(), get_data_width());
+  return unwritten_count + segment_page_count <= count_available_pages(segment_page_count);
 }
 
 Task<std::vector<SummaryEntry>> SegmentCollector::read_summary(const SegmentInfo& segment) {

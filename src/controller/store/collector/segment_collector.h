@@ -49,10 +49,14 @@ class SegmentCollector {
   uint64_t get_round_page_count() const {
     return mover_.get_moved_page_count() - round_start_count_;
   }
+  // Returns whether the moves that the running round has yet to write leave a segment free.
+  bool has_spare_room() const;
   CollectorStatistics get_statistics() const;
   PacedJob& get_job() { return job_; }
 
  private:
+  uint32_t get_data_width() const;  // Of a new segment.
+  uint64_t count_available_pages(uint64_t segment_page_count) const;
   bool has_room_for(const SegmentInfo& victim, const RoundLimits& limits) const;
   // Searches the map instead if a part is lost.
   Task<std::vector<SummaryEntry>> read_summary(const SegmentInfo& segment);
@@ -64,6 +68,7 @@ class SegmentCollector {
   BlockMover mover_;
   PacedJob job_{services_.context};
   uint64_t round_start_count_ = 0;
+  uint64_t planned_page_count_ = 0;  // The mover's moved pages, once the present victim is empty.
   uint64_t round_count_ = 0;
   uint64_t victim_count_ = 0;
 };

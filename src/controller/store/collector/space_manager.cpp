@@ -5,17 +5,14 @@ namespace {
 
 constexpr Duration plan_interval = 100ms;
 constexpr Duration refusal_memory = 1s;
-// For other partitions to empty and return regions.
-constexpr Duration region_transfer_timeout = 2s;
+// For other partitions that neither return a region, nor say that they have none to spare.
+constexpr Duration region_transfer_timeout = 5s;
+constexpr Duration max_withhold_duration = 1s;
 // A pool that has had no free region this recently has one only while it is being transferred.
 constexpr Duration pool_shortage_memory = 30s;
 constexpr size_t max_round_victim_count = 64;
-// Above this, a round would rewrite over 30 pages for each that it frees.
-constexpr double max_victim_utilization = 0.97;
-constexpr uint32_t max_futile_round_count = 4;
 // Of the controller's drive work, while hosts wait and no space is short.
 constexpr double collection_share = 0.25;
-constexpr uint32_t min_map_reserve_count = 2;  // For the flush that ends a round.
 
 // The drives may be sparse files, so dead pages are collected although the pool could grow. The
 // fills cost about 1.1, 1.5 and 2.7 writes for each uniform overwrite.
@@ -61,18 +58,18 @@ void SpaceManager::update_plan() {
   }
   plan_time_ = context_.reactor.get_time();
   refused_count_ = plan_time_ - refusal_time_ < refusal_memory ? refused_count_ : 0;
-  if (const ChangeMark mark = get_change_mark(); std::exchange(change_mark_, mark) != mark) {
-    max_free_bytes_ = futile_round_count_ = 0;
-    has_finished_merges_ = is_exhausted_ = is_compact_ = false;
-  }
   if (!context_.assignment.may_grow) {
     shortage_end_time_ = plan_time_ + pool_shortage_memory;
   }
   const SpaceInputs inputs = get_inputs();
   plan_ = plan_space(inputs);
-  merger_.note_plan(plan_, std::get<DestageStatistics>(change_mark_));
-  admissible_count_ = subtract_saturating(std::max<int64_t>(plan_.headroom_page_count, 0),
-                                          count_withheld_pages(plan_time_));
+  merger_.note_plan(plan_, parts_.destager.get_statistics());
+  search_.note_state(get_events(), count_prospective_free_bytes(), plan_);
+  compaction_dead_count_ =
+      std::min(compaction_dead_count_, plan_.get_dead_page_count() + plan_.segment_page_count);
+  admissible_count_ =
+      subtract_saturating(std::max<int64_t>(plan_.headroom_page_count, 0),
+                          plan_.rebuild_page_count + count_withheld_pages(plan_time_));
   parts_.destager.set_space_short(needs_early_destage(inputs));
   parts_.journal.set_growth_limit(count_journal_growth_segments());
   parts_.journal.set_space_ample(is_space_ample());
@@ -82,37 +79,20 @@ void SpaceManager::update_plan() {
       (needs_headroom() && (plan_.headroom_page_count < plan_.min_headroom_page_count)) ||
       table_.is_evacuating() || get_min_fill() > default_min_fill);
   update_reserves();
-  if (context_.assignment.may_grow || plan_.headroom_page_count >= plan_.min_headroom_page_count) {
-    full_mark_.reset();
-  }
-  has_region_wait_expired_ = has_held_for(
-      is_exhausted_ && !context_.assignment.may_grow && inputs.usage.releasing_bytes == 0,
-      region_transfer_timeout, plan_time_, full_start_time_);
-  if (!context_.assignment.is_degraded) {
-    was_full_ = has_region_wait_expired_ &&
-                plan_.headroom_page_count < static_cast<int64_t>(plan_.segment_page_count);
+  if (context_.assignment.may_grow || !is_exhausted() ||
+      plan_.headroom_page_count >= plan_.min_headroom_page_count) {
+    region_wait_start_time_ = plan_time_;
   }
   context_.condition.notify();
 }
 
-// The reserves grow in steps, and rounds pad their stripes, so the headroom can become negative. A
-// collector that has nothing to move then lends its reserve to the admitted records, and to the
-// journal, which the discards need.
+// The headroom can become negative, since the reserves grow in steps, rounds pad their stripes and
+// drives fail. The admitted records and the discards then continue in an idle collector's reserve.
 void SpaceManager::update_reserves() {
   SpaceReserves reserves = plan_.reserves;
-  if (is_exhausted_ && !is_collection_due_ && !is_collecting_ && plan_.headroom_page_count < 0) {
-    reserves.min_free_bytes +=
-        (std::exchange(reserves.moved_segment_count, 1) - 1) * table_.get_usage().segment_bytes;
-  }
-  // Merges, failed stripes and a new holder's journal can take what a round has counted on.
-  if (table_.is_waiting_for_segment(StreamKind::moved)) {
-    const uint64_t available_count = table_.get_available_bytes(StreamKind::map) /
-                                     std::max<uint64_t>(table_.get_usage().segment_bytes, 1);
-    const auto map_count = static_cast<uint32_t>(
-        std::clamp<uint64_t>(subtract_saturating(available_count, 1), min_map_reserve_count,
-                             reserves.map_segment_count));
-    reserves.moved_segment_count +=
-        std::exchange(reserves.map_segment_count, map_count) - map_count;
+  if (!is_collection_due_ && !is_collecting_) {
+    reserves.moved_segment_count -= plan_.idle_reserve_segment_count;
+    reserves.min_free_bytes += plan_.idle_reserve_segment_count * table_.get_usage().segment_bytes;
   }
   if (std::exchange(reserves_, reserves) != reserves) {
     table_.set_reserves(reserves);
@@ -120,7 +100,7 @@ void SpaceManager::update_reserves() {
 }
 
 double SpaceManager::get_headroom() const {
-  if (is_exhausted_ || plan_time_ >= shortage_end_time_ || !is_open_) {
+  if (is_exhausted() || plan_time_ >= shortage_end_time_ || !is_open_) {
     return ample_headroom;  // The collector is not what writes wait for.
   }
   return static_cast<double>(admissible_count_) /
@@ -133,25 +113,58 @@ WriteSpace SpaceManager::admit_with_new_plan(uint64_t record_count) {
     admissible_count_ -= record_count;
     return WriteSpace::available;
   }
-  if (is_open_ && record_count >= refused_count_) {
-    refused_count_ = record_count;
-    refusal_time_ = plan_time_;
+  if (!is_open_) {
+    return WriteSpace::opening;
   }
-  if (!is_open_ || !parts_.destager.is_idle() || table_.get_usage().segment_bytes == 0) {
-    return WriteSpace::pending;  // Destage may have a discard or a deletion.
-  }
-  if (has_region_wait_expired_) {
-    full_mark_ = get_relief_mark();
-  }
-  return full_mark_ && full_mark_ == get_relief_mark() ? WriteSpace::full : WriteSpace::pending;
+  note_refusal(record_count);
+  const uint64_t releasing_count = table_.get_usage().releasing_bytes / page_bytes;
+  const bool will_fit = static_cast<int64_t>(record_count + plan_.rebuild_page_count) <=
+                        plan_.headroom_page_count + static_cast<int64_t>(releasing_count);
+  return will_fit || expects_space() ? WriteSpace::pending : WriteSpace::full;
 }
 
-// Writes that still fit do not change it. Each would otherwise make the next refusal wait for a
-// merge of the whole map and for region_transfer_timeout.
-uint64_t SpaceManager::get_relief_mark() const {
-  const DestageStatistics statistics = parts_.destager.get_statistics();
-  return (statistics.discarded_page_count / plan_.segment_page_count) +
-         statistics.dropped_family_count;
+bool SpaceManager::admit_spare_unit() {
+  const uint32_t page_count = context_.get_geometry().get_unit_row_count();
+  update_plan();
+  const uint64_t lent_count = (plan_.reserves.moved_segment_count - reserves_.moved_segment_count) *
+                              plan_.segment_page_count;
+  if (plan_.headroom_page_count + static_cast<int64_t>(is_exhausted() ? lent_count : 0) <
+      page_count) {
+    note_refusal(page_count);
+    return false;
+  }
+  admissible_count_ = subtract_saturating(admissible_count_, page_count);
+  return true;
+}
+
+void SpaceManager::note_refusal(uint64_t page_count) {
+  if (page_count >= refused_count_) {
+    refusal_time_ = plan_time_;
+    if (std::exchange(refused_count_, page_count) != page_count) {
+      update_plan();
+    }
+  }
+}
+
+// Merging the whole map is worthwhile only for a headroom that writes need.
+bool SpaceManager::is_exhausted() const {
+  return search_.is_futile() && (search_.has_merged() || context_.assignment.may_grow ||
+                                 plan_.headroom_page_count >= plan_.min_headroom_page_count);
+}
+
+// Space can come from a discard or a deletion that awaits destage, from the collector, from the
+// pool, from another partition, and from drives that return.
+bool SpaceManager::expects_space() const {
+  const PartitionAssignment& assignment = context_.assignment;
+  return !parts_.destager.is_idle() || !is_exhausted() || assignment.may_grow ||
+         (assignment.may_get_returned_regions &&
+          plan_time_ - region_wait_start_time_ < region_transfer_timeout) ||
+         table_.get_usage().segment_bytes == 0;
+}
+
+bool SpaceManager::is_freeing_space() const {
+  return !is_open_ || needs_compaction() || merger_.is_merging() ||
+         (!is_exhausted() && !search_.has_futile_rounds() && needs_headroom());
 }
 
 SpaceInputs SpaceManager::get_inputs() const {
@@ -166,15 +179,20 @@ SpaceInputs SpaceManager::get_inputs() const {
           .round_page_count = collector_.get_round_page_count(),
           .cache_page_count = settings_.cache_page_count,
           .refused_page_count = refused_count_,
+          .missing_unit_count = table_.count_missing_units(),
           .is_destage_urgent = parts_.destager.has_urgent_records()};
 }
 
-SpaceManager::ChangeMark SpaceManager::get_change_mark() const {
-  // The collector's own moves also fill the memtable, and so cause checkpoints.
-  DestageStatistics statistics = parts_.destager.get_statistics();
-  statistics.checkpoint_count = parts_.destager.get_insertion_checkpoint_count();
-  return {statistics, context_.assignment.regions.size(),
-          table_.get_allocated_bytes(StreamKind::journal) / context_.get_geometry().unit_bytes};
+SpaceEvents SpaceManager::get_events() const {
+  const DestageStatistics statistics = parts_.destager.get_statistics();
+  return {.replaced_page_count = statistics.inserted_page_count + statistics.discarded_page_count,
+          .deletion_count =
+              statistics.dropped_family_count + parts_.services.map.get_statistics().sweep_count};
+}
+
+uint64_t SpaceManager::count_prospective_free_bytes() const {
+  const SpaceUsage usage = table_.get_usage();
+  return usage.free_bytes + usage.releasing_bytes;
 }
 
 uint64_t SpaceManager::count_withheld_pages(TimePoint now) const {
@@ -186,8 +204,8 @@ uint64_t SpaceManager::count_withheld_pages(TimePoint now) const {
 // Destaging early loses the overwrites that the cache would absorb, so it is worthwhile only if the
 // collector depends on the pages that those records replace.
 bool SpaceManager::needs_early_destage(const SpaceInputs& inputs) const {
-  const bool depends_on_destage = is_exhausted_ || futile_round_count_ > 0 ||
-                                  2 * inputs.dirty_page_count > plan_.get_dead_page_count();
+  const bool depends_on_destage =
+      search_.has_futile_rounds() || 2 * inputs.dirty_page_count > plan_.get_dead_page_count();
   return depends_on_destage &&
          2 * plan_.headroom_page_count <
              plan_.min_headroom_page_count + static_cast<int64_t>(refused_count_);
@@ -223,9 +241,10 @@ bool SpaceManager::needs_headroom() const {
   // A grant normally comes first.
   const int64_t target =
       plan_time_ >= shortage_end_time_
-          ? static_cast<int64_t>(std::max(refused_count_, plan_.segment_page_count))
+          ? static_cast<int64_t>(std::max(refused_count_, plan_.segment_page_count) +
+                                 plan_.rebuild_page_count)
           : full_pool_target;
-  return !is_exhausted_ && plan_.headroom_page_count < target;
+  return !is_exhausted() && plan_.headroom_page_count < target;
 }
 
 double SpaceManager::get_min_fill() const {
@@ -243,8 +262,10 @@ double SpaceManager::get_min_fill() const {
 bool SpaceManager::needs_compaction() const {
   const uint64_t collectable_count = subtract_saturating(
       plan_.allocated_page_count, uncollectable_segment_count * plan_.segment_page_count);
-  return !is_compact_ && static_cast<double>(plan_.used_page_count) <
-                             get_min_fill() * static_cast<double>(collectable_count);
+  return (plan_.get_dead_page_count() >= compaction_dead_count_ ||
+          get_min_fill() > compaction_fill_) &&
+         static_cast<double>(plan_.used_page_count) <
+             get_min_fill() * static_cast<double>(collectable_count);
 }
 
 bool SpaceManager::needs_evacuation() const {
@@ -277,10 +298,13 @@ Task<> SpaceManager::run_collection() {
     } else if (needs_evacuation()) {
       co_await evacuate_region();
     } else if (needs_compaction()) {
-      const ChangeMark mark = change_mark_;
+      const double min_fill = get_min_fill();
       const RoundResult result =
-          co_await run_paced_round(make_limits(VictimPolicy::greedy, get_min_fill()));
-      is_compact_ = mark == change_mark_ && result.freed_page_count < plan_.segment_page_count;
+          co_await run_paced_round(make_limits(VictimPolicy::greedy, min_fill));
+      if (result.freed_page_count < plan_.segment_page_count) {
+        compaction_fill_ = min_fill;
+        compaction_dead_count_ = UINT64_MAX;
+      }
     } else {
       co_await sweep_empty_segments();
     }
@@ -292,28 +316,21 @@ Task<> SpaceManager::run_collection() {
 }
 
 Task<> SpaceManager::collect_for_headroom() {
-  const ChangeMark mark = change_mark_;
+  const uint64_t search_number = search_.get_number();
+  if (search_.is_futile()) {
+    co_await parts_.services.map.finish_merges();
+    search_.note_merges(search_number);
+    end_sparse_segments();
+    co_return;
+  }
   // Cost and benefit pays later, so a partition that is short now takes the emptiest victims.
-  const bool is_short = futile_round_count_ > 0 || has_finished_merges_ || !has_room_for_moves();
+  const bool is_short =
+      search_.has_futile_rounds() || search_.has_merged() || !has_room_for_moves();
   const RoundResult result = co_await run_paced_round(make_limits(
       is_short ? VictimPolicy::greedy : VictimPolicy::cost_benefit, max_victim_utilization));
-  const SpaceUsage usage = table_.get_usage();
-  const uint64_t free_bytes = usage.free_bytes + usage.releasing_bytes;
-  futile_round_count_ =
-      result.victim_count > 0 && free_bytes > max_free_bytes_ ? 0 : futile_round_count_ + 1;
-  max_free_bytes_ = std::max(max_free_bytes_, free_bytes);
-  if (futile_round_count_ < max_futile_round_count && (result.victim_count > 0 || !is_short)) {
-    co_return;
+  if (search_number == search_.get_number()) {
+    search_.note_round(result.victim_count > 0, is_short, count_prospective_free_bytes());
   }
-  // Merging the whole map is worthwhile only for a headroom that writes need.
-  if (has_finished_merges_ || context_.assignment.may_grow ||
-      plan_.headroom_page_count >= plan_.min_headroom_page_count) {
-    is_exhausted_ = mark == change_mark_;
-    co_return;
-  }
-  co_await parts_.services.map.finish_merges();
-  has_finished_merges_ = mark == change_mark_;
-  futile_round_count_ = 0;
 }
 
 Task<RoundResult> SpaceManager::run_paced_round(RoundLimits limits) {
@@ -325,7 +342,7 @@ Task<RoundResult> SpaceManager::run_paced_round(RoundLimits limits) {
     withheld_count_ = count_withheld_pages(now) + result.freed_page_count;
     withhold_start_time_ = now;
     withhold_end_time_ =
-        now + std::min<Duration>((now - start_time) * 3 / 2, region_transfer_timeout / 2);
+        now + std::min<Duration>((now - start_time) * 3 / 2, max_withhold_duration);
   }
   co_return result;
 }
@@ -341,7 +358,22 @@ Task<> SpaceManager::evacuate_region() {
   next_evacuation_time_ = plan_time_ + (result.victim_count > 0 ? Duration() : store_retry_delay);
 }
 
+// An open segment is not collected, so it would keep a deleted volume's blocks until it is full.
+void SpaceManager::end_sparse_segments() {
+  if (!table_.is_table_loaded() || !parts_.destager.is_idle()) {
+    return;
+  }
+  for (StreamWriter* writer : {&parts_.destage_writer, &parts_.moved_writer}) {
+    const SegmentId id = writer->get_open_segment_id();
+    const std::optional<SegmentInfo> segment = id != 0 ? table_.find_segment(id) : std::nullopt;
+    if (segment && 2 * segment->live_page_count < writer->get_open_page_count()) {
+      writer->end_segment();
+    }
+  }
+}
+
 Task<> SpaceManager::sweep_empty_segments() {
+  end_sparse_segments();
   const uint64_t dead_count = plan_.get_dead_page_count();
   const RoundResult result =
       co_await collector_.run_round({.max_victim_count = max_round_victim_count});
@@ -355,7 +387,7 @@ Task<> SpaceManager::run_map_relief() {
   for (;;) {
     co_await context_.condition.wait_until([this] {
       return !has_room_for_moves() &&
-             (!is_exhausted_ || table_.get_available_bytes(StreamKind::map) == 0);
+             (!is_exhausted() || table_.get_available_bytes(StreamKind::map) == 0);
     });
     const uint64_t victim_count = get_statistics().victim_count;
     co_await collector_.release_empty_map_segments();

@@ -2,16 +2,16 @@
 //
 // Invariants:
 // - The free segments hold every admitted record, beside the reserves of the collector and the map.
-// - No round moves more than its reserve, and if merges have taken that, a second task frees the
-//   segments that they have emptied, and the map lends what it can. In rare cases collection
-//   still waits for itself (KI-92).
-// - It reports a full partition only after destage, merges and collection have found nothing to
-//   free, and the pool has had time to transfer a region. That lasts until space is freed or added.
+// - While the collector has work, only it and the map may take its reserve. A round plans with that
+//   reserve alone, checkpoints and merges leave it what it has planned with, and its moves may also
+//   take the map's. So it does not wait for the space that it is about to free.
+// - A write is refused only if it does not fit, and no space is on its way: see expects_space.
 #pragma once
 
 #include "controller/store/collector/early_merger.h"
 #include "controller/store/collector/segment_collector.h"
 #include "controller/store/collector/space_plan.h"
+#include "controller/store/collector/space_search.h"
 #include "controller/store/destage/partition_destager.h"
 #include "controller/store/journal_stream/journal_stream.h"
 
@@ -47,36 +47,38 @@ class SpaceManager {
 
   // See BackingStore::admit_records.
   WriteSpace admit_records(uint64_t record_count) {
-    // A drive's failure releases the spare regions, which are for the rebuild.
-    return was_full_ && context_.assignment.is_degraded ? WriteSpace::full
-                                                        : admit_pages(record_count);
-  }
-  // The same for a rebuild's spare units.
-  WriteSpace admit_pages(uint64_t record_count) {
     if (record_count > admissible_count_) {
       return admit_with_new_plan(record_count);
     }
     admissible_count_ -= record_count;
     return WriteSpace::available;
   }
+  // Returns whether a rebuild may take a spare unit.
+  bool admit_spare_unit();
   // As of the last plan, less what was admitted since. While the collector is the limit, it rises
   // at the rate at which that frees space.
   uint64_t get_admissible_page_count() const { return admissible_count_; }
   // See BackingStore::get_headroom.
   double get_headroom() const;
-  // Returns false while the collector needs the free segments that a checkpoint would take.
-  bool allows_checkpoint() const { return has_room_for_moves() || is_exhausted_; }
+  // These return false while the collector needs the free segments that those would take.
+  bool allows_checkpoint() const {
+    return allows_merge() && (has_room_for_moves() || is_exhausted());
+  }
+  bool allows_merge() const { return collector_.has_spare_room(); }
+  // Returns whether it is freeing space that may let the partition return a region.
+  bool is_freeing_space() const;
   CollectorStatistics get_statistics() const { return collector_.get_statistics(); }
 
  private:
-  // Whatever can give the collector new work changes it.
-  using ChangeMark = std::tuple<DestageStatistics, size_t, uint32_t>;
-
   void update_reserves();
   WriteSpace admit_with_new_plan(uint64_t record_count);
-  uint64_t get_relief_mark() const;
+  void note_refusal(uint64_t page_count);
+  // Returns whether collection cannot raise the headroom, as far as that is worth finding out.
+  bool is_exhausted() const;
+  bool expects_space() const;
   SpaceInputs get_inputs() const;
-  ChangeMark get_change_mark() const;
+  SpaceEvents get_events() const;
+  uint64_t count_prospective_free_bytes() const;
   uint64_t count_withheld_pages(TimePoint now) const;
   bool needs_early_destage(const SpaceInputs& inputs) const;
   uint64_t count_journal_growth_segments() const;
@@ -96,6 +98,7 @@ class SpaceManager {
   Task<> collect_for_headroom();
   Task<RoundResult> run_paced_round(RoundLimits limits);
   Task<> evacuate_region();
+  void end_sparse_segments();
   Task<> sweep_empty_segments();
   Task<> run_map_relief();
 
@@ -115,10 +118,7 @@ class SpaceManager {
   TimePoint plan_time_;
   uint64_t admissible_count_ = 0;
   bool is_collection_due_ = false;
-  std::optional<TimePoint> full_start_time_;
-  bool has_region_wait_expired_ = false;
-  std::optional<uint64_t> full_mark_;  // The relief mark at which the partition became full.
-  bool was_full_ = false;              // When it last had its full protection.
+  TimePoint region_wait_start_time_;  // When space was last on its way without a transfer.
 
   uint64_t refused_count_ = 0;
   TimePoint refusal_time_;
@@ -127,13 +127,11 @@ class SpaceManager {
   TimePoint withhold_start_time_;
   TimePoint withhold_end_time_;
 
-  ChangeMark change_mark_;
-  // Since the last change:
-  uint64_t max_free_bytes_ = 0;
-  uint32_t futile_round_count_ = 0;
-  bool has_finished_merges_ = false;
-  bool is_exhausted_ = false;  // Collection cannot raise the headroom.
-  bool is_compact_ = false;
+  SpaceSearch search_;
+  // After a compaction that freed nothing, the next waits until another segment's pages have died,
+  // or the minimum fill has risen.
+  double compaction_fill_ = 0;
+  uint64_t compaction_dead_count_ = 0;
 
   TimePoint next_evacuation_time_;
   TimePoint sweep_time_;

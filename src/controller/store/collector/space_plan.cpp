@@ -44,10 +44,20 @@ SpacePlan plan_space(const SpaceInputs& inputs) {
   // A merge into the base may rewrite the whole map before any of its old segments is empty.
   const uint64_t map_pages = inputs.map_leaf_count * 5 / 4 + min_map_step_page_count;
   SpaceReserves& reserves = plan.reserves;
-  reserves.map_segment_count =
-      count_segments(std::min(map_pages, max_map_step_page_count)) + 2 * open_segment_count;
+  // The other two are for the flush that ends a round.
+  reserves.shared_map_segment_count = count_segments(std::min(map_pages, max_map_step_page_count));
+  reserves.map_segment_count = reserves.shared_map_segment_count + 2 * open_segment_count;
   reserves.moved_segment_count =
       count_segments(plan.max_round_page_count + map_pages) + open_segment_count;
+  plan.idle_reserve_segment_count = reserves.moved_segment_count - open_segment_count;
+  const auto collectable_pages = static_cast<uint64_t>(
+      std::max(max_victim_utilization * static_cast<double>(plan.allocated_page_count) -
+                   static_cast<double>(plan.used_page_count),
+               0.0));
+  plan.rebuild_page_count = subtract_saturating(
+      divide_round_up(inputs.missing_unit_count * segment_pages,
+                      segment_bytes / geometry.unit_bytes + geometry.parity_count),
+      collectable_pages);
   reserves.destage_segment_count = count_segments(inputs.dirty_page_count) + open_segment_count;
   const auto required_pages =
       static_cast<uint64_t>(static_cast<double>(plan.used_page_count) / max_partition_fill);
@@ -55,7 +65,8 @@ SpacePlan plan_space(const SpaceInputs& inputs) {
       segment_bytes *
       std::max<uint64_t>(
           count_segments(subtract_saturating(required_pages, plan.allocated_page_count)),
-          inputs.journal_segment_count + count_segments(inputs.refused_page_count));
+          inputs.journal_segment_count +
+              count_segments(inputs.refused_page_count + plan.rebuild_page_count));
 
   // A round's moves come from its reserve, and its victims will replace them.
   const uint64_t free_pages = count_pages(usage.free_bytes - inputs.table_reserve_bytes) +
@@ -68,9 +79,9 @@ SpacePlan plan_space(const SpaceInputs& inputs) {
       static_cast<int64_t>(free_pages) - static_cast<int64_t>(reserved_pages);
 
   const uint64_t min_headroom_pages =
-      inputs.refused_page_count + std::clamp(small_share,
-                                             min_headroom_segment_count * segment_pages,
-                                             max_headroom_segment_count * segment_pages);
+      inputs.refused_page_count + plan.rebuild_page_count +
+      std::clamp(small_share, min_headroom_segment_count * segment_pages,
+                 max_headroom_segment_count * segment_pages);
   // The reserve for a takeover never raises the fill of the other space above max_partition_fill.
   const uint64_t spare_pages = subtract_saturating(
       total_pages, required_pages + reserved_pages - inputs.dirty_page_count + min_headroom_pages);

@@ -72,7 +72,7 @@ Task<> Checkpointer::run_checkpoints() {
         [this] { return (is_requested_ || services_.map.is_memtable_full()) && is_allowed_(); });
     is_running_ = true;
     is_requested_ = false;
-    const bool has_insertions = std::exchange(has_insertions_, false);
+    has_insertions_ = false;
     inserted_record_count_ = 0;
     last_start_time_ = services_.context.reactor.get_time();
     const bool has_imports = !imports_.empty();
@@ -83,7 +83,6 @@ Task<> Checkpointer::run_checkpoints() {
     }
     is_running_ = false;
     ++checkpoint_count_;
-    insertion_checkpoint_count_ += has_insertions ? 1 : 0;
   }
 }
 

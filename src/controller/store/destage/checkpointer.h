@@ -41,8 +41,6 @@ class Checkpointer {
   bool is_running() const { return is_running_; }
   bool is_idle() const { return !has_insertions_ && !is_requested_ && !is_running_; }
   uint64_t get_checkpoint_count() const { return checkpoint_count_; }
-  // Counts only those that had records of a volume.
-  uint64_t get_insertion_checkpoint_count() const { return insertion_checkpoint_count_; }
   uint64_t get_dropped_family_count() const { return dropped_family_count_; }
 
  private:
@@ -65,7 +63,6 @@ class Checkpointer {
   bool is_requested_ = false;
   bool is_running_ = false;
   uint64_t checkpoint_count_ = 0;
-  uint64_t insertion_checkpoint_count_ = 0;
   uint64_t dropped_family_count_ = 0;
   TaskGroup tasks_;
 };

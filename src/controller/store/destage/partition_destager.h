@@ -75,9 +75,6 @@ class PartitionDestager final : public Destager {
   // Returns how many pages are yet to be written, if no further record is appended.
   uint64_t count_pending_pages() const;
   DestageStatistics get_statistics() const;
-  uint64_t get_insertion_checkpoint_count() const {
-    return checkpointer_.get_insertion_checkpoint_count();
-  }
 
   void track_time(TimePoint now) override;
   DestageDemand get_demand() const override;

@@ -86,6 +86,8 @@ struct PartitionAssignment {
   // Regions that other partitions have asked for, and that the pool lacks. While it is above 0, the
   // partition returns as many as it can spare, and otherwise none.
   uint32_t pool_shortage_region_count = 0;
+  // Another partition has not said that it has no spare region.
+  bool may_get_returned_regions = false;
   // Ascending. Every other family has been deleted, possibly while the partition had no holder.
   std::vector<FamilyId> family_ids;
   VersionAssignment versions;
@@ -140,6 +142,7 @@ struct PartitionProgress {
   // Regions to which no root that could be chosen refers, and which it will not use. Each is listed
   // until an assignment lacks it. A later assignment may grant it again.
   std::vector<Extent> returned_regions;
+  bool has_no_spare_region = false;     // The pool has a shortage, and it expects to return none.
   uint64_t used_bytes = 0;              // Of pages that count as live, without parity.
   uint64_t unmerged_bytes = 0;          // About this much of those may have replaced others.
   uint64_t free_bytes = 0;              // Of free segments and unused units, without parity.

@@ -67,6 +67,12 @@ class PartitionStore::Store final : public BackingStore {
   WriteSpace admit_records(uint64_t record_count) override {
     return partition_.space_.admit_records(record_count);
   }
+  // Zeroing a part of a block that a snapshot shares stores another.
+  WriteSpace admit_partial_discards(uint64_t page_count) override {
+    return partition_.catalog_.get_readable_versions(volume_.placement.family_id).size() > 1
+               ? admit_records(page_count)
+               : WriteSpace::available;
+  }
   double get_headroom() const override { return partition_.space_.get_headroom(); }
   void set_destage_goal(const DestageGoal& goal) override {
     DestageGoal merged_goal = goal;
@@ -158,7 +164,8 @@ PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment a
             .writer = map_writer_,
             .reader = segments_.get_reader(),
             .cache = services.map_cache,
-            .catalog = catalog_},
+            .catalog = catalog_,
+            .allows_merge = [this] { return space_.allows_merge(); }},
            settings.map),
       journal_(context_, segments_.get_table(), segments_.get_roots(),
                std::move(services.may_replay), settings.journal),
@@ -173,10 +180,7 @@ PartitionStore::PartitionStore(PartitionServices services, PartitionAssignment a
            .max_adoption_fill = settings.journal.max_adoption_fill}),
       rebuilder_(context_, segments_, settings.partition_count,
                  {.leave_degraded_segments = [this] { leave_degraded_segments(); },
-                  .has_headroom =
-                      [this](uint64_t page_count) {
-                        return space_.admit_pages(page_count) == WriteSpace::available;
-                      }}) {
+                  .admit_spare_unit = [this] { return space_.admit_spare_unit(); }}) {
   context_.report_loss = std::bind_front(&PartitionStore::record_loss, this);
   catalog_.on_change = std::bind_front(&PartitionStore::follow_catalog, this);
   tasks_.spawn(open_partition());
@@ -355,6 +359,7 @@ PartitionProgress PartitionStore::get_progress() {
   progress.last_scrub = scrubber_.get_last_result();
   progress.unmerged_bytes =
       map_.get_statistics().unmerged_leaf_count * typical_leaf_entry_count * page_bytes;
+  progress.has_no_spare_region &= !space_.is_freeing_space();
   progress.usage = usage_meter_.get_usage();
   return progress;
 }

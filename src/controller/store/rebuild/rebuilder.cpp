@@ -134,11 +134,15 @@ bool Rebuilder::request_evacuation_if_due(const SegmentInfo& segment, uint32_t m
     return true;
   }
   // The count of a busy segment lacks its newest pages, and the table counts none of its own.
+  // A segment without redundancy must not wait for the collector's rounds.
   const bool is_sparse =
-      segment.stream != StreamKind::segment_table && !table.is_busy(layout.id) &&
+      missing_count < layout.parity_count && segment.stream != StreamKind::segment_table &&
+      !table.is_busy(layout.id) &&
       uint64_t{segment.live_page_count} * layout.get_column_count() <
           uint64_t{missing_count} * segment.contents.row_count * layout.data_width;
-  if (!is_sparse || table.get_available_bytes(StreamKind::moved) == 0) {
+  // With as many devices as columns, only the failed drive's own device can take its units.
+  if (!(is_sparse || table.lacks_spare_units(layout, find_missing_columns(context_, layout))) ||
+      table.get_available_bytes(StreamKind::moved) == 0) {
     return false;
   }
   table.request_evacuation(layout, EvacuationCause::sparse);
@@ -224,10 +228,9 @@ Task<uint64_t> Rebuilder::move_columns(SegmentInfo segment, ColumnSet columns, P
   }
   SegmentLayout target = segment.layout;
   for (uint32_t column = 0; column < target.get_column_count(); ++column) {
-    const std::optional<AllocationUnit> unit =
-        columns[column] && hooks_.has_headroom(context_.get_geometry().get_unit_row_count())
-            ? table.take_spare_unit(target, column)
-            : std::nullopt;
+    const std::optional<AllocationUnit> unit = columns[column] && hooks_.admit_spare_unit()
+                                                   ? table.take_spare_unit(target, column)
+                                                   : std::nullopt;
     columns[column] = unit.has_value();
     target.units[column] = unit.value_or(target.units[column]);
   }

@@ -20,8 +20,8 @@ class Rebuilder {
     // Makes the streams leave their open segments that lack a column, and the journal give up all
     // of those.
     std::function<void()> leave_degraded_segments;
-    // Returns whether so many pages can be taken without delaying a write that was admitted (S9).
-    std::function<bool(uint64_t page_count)> has_headroom;
+    // Returns whether one can be taken without delaying a write that was admitted (S9).
+    std::function<bool()> admit_spare_unit;
   };
 
   // `partition_count` is that of the array.

@@ -5,6 +5,9 @@ namespace {
 
 // Twice what 1 GB/s writes during a grant that takes a second.
 constexpr uint64_t headroom_bytes = 2 * gib;
+// A partition's need follows its dirty records and its journal, so one that has just lacked a
+// region would soon ask for what it returns.
+constexpr Duration region_retention = 1s;
 
 std::vector<Extent> subtract_regions(std::vector<Extent> regions, std::vector<Extent> removed) {
   std::ranges::sort(removed, {}, &Extent::offset_bytes);
@@ -47,7 +50,10 @@ void RegionManager::apply_assignment() {
 RegionRequest RegionManager::choose_request(uint64_t required_count) {
   const uint64_t free_count = units_.get_assured_segment_count();
   const uint64_t min_free_count = get_min_free_segment_count(required_count);
-  has_shrunk_ = has_shrunk_ && free_count >= min_free_count;
+  if (free_count < min_free_count) {
+    has_shrunk_ = false;
+    return_time_ = context_.reactor.get_time() + region_retention;
+  }
   const uint64_t headroom_count =
       context_.assignment.may_grow && !has_shrunk_ ? get_headroom_segment_count() : 0;
   const auto region_count = static_cast<uint32_t>(regions_.size() - returned_regions_.size());
@@ -70,18 +76,21 @@ uint32_t RegionManager::count_missing_regions(uint64_t target_free_count) const 
       divide_round_up(unit_count, uint64_t{geometry.region_unit_count} * drive_count));
 }
 
-void RegionManager::return_spare_regions(uint64_t required_count,
+bool RegionManager::return_spare_regions(uint64_t required_count,
                                          absl::FunctionRef<IntervalSet()> collect_fixed_units) {
   const auto has_shortage = [this] {
     return returned_regions_.size() < context_.assignment.pool_shortage_region_count;
   };
   if (draining_region_ && has_shortage() && !units_.is_region_free(*draining_region_)) {
-    return;
+    return true;
   }
   end_drain();
   for (auto region = regions_.rbegin(); region != regions_.rend() && has_shortage(); ++region) {
     if (!can_spare_region(*region, get_min_free_segment_count(required_count))) {
-      return;
+      return !returned_regions_.empty();
+    }
+    if (context_.reactor.get_time() < return_time_) {
+      return true;
     }
     if (units_.is_region_free(*region)) {
       units_.remove_region(*region);
@@ -93,6 +102,7 @@ void RegionManager::return_spare_regions(uint64_t required_count,
       can_spare_region(regions_.back(), get_min_free_segment_count(required_count))) {
     begin_drain(collect_fixed_units());
   }
+  return draining_region_ || !returned_regions_.empty();
 }
 
 void RegionManager::end_unaffordable_drain(uint64_t min_free_count) {

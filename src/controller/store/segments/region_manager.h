@@ -24,7 +24,8 @@ class RegionManager {
   RegionRequest choose_request(uint64_t required_count);
   // Returns empty regions, and begins to drain another one if they are too few. It drains none with
   // a unit index that `collect_fixed_units` returns. This holder must have committed a root.
-  void return_spare_regions(uint64_t required_count,
+  // Returns whether more may follow in the present shortage.
+  bool return_spare_regions(uint64_t required_count,
                             absl::FunctionRef<IntervalSet()> collect_fixed_units);
   // Gives the draining region back to the allocator, if fewer segments would be free without it.
   void end_unaffordable_drain(uint64_t min_free_count);
@@ -46,6 +47,7 @@ class RegionManager {
   DriveSet drives_;
   // It has returned regions, and asks for no headroom until it needs space again.
   bool has_shrunk_ = false;
+  TimePoint return_time_ = TimePoint::min();  // It returns no region before then.
 };
 
 }  // namespace dyad

@@ -76,7 +76,11 @@ std::optional<SegmentLayout> SegmentTable::try_allocate_segment(StreamKind strea
   regions_->apply_assignment();
   regions_->end_unaffordable_drain(get_reserve_segment_count(StreamKind::journal));
   // The table may also take the last units, which form only a narrow segment.
-  if ((stream != StreamKind::segment_table && get_available_bytes(stream) == 0) ||
+  const uint64_t min_free_count =
+      get_reserve_segment_count(stream) -
+      (stream == StreamKind::moved ? reserves_.shared_map_segment_count : 0);
+  if ((stream != StreamKind::segment_table &&
+       units_->get_assured_segment_count() <= min_free_count) ||
       (free_ids_.empty() && get_id_limit() > max_segment_id)) {
     return std::nullopt;
   }
@@ -252,6 +256,24 @@ bool SegmentTable::replace_unit(const SegmentLayout& layout, uint32_t column_ind
   return true;
 }
 
+bool SegmentTable::lacks_spare_units(const SegmentLayout& layout,
+                                     std::bitset<max_column_count> columns) const {
+  for (uint32_t column = 0; column < layout.get_column_count(); ++column) {
+    if (columns[column] && units_->are_spare_devices_full(layout, column)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+uint64_t SegmentTable::count_missing_units() const {
+  uint64_t unit_count = 0;
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    unit_count += context_.assignment.drives[index].is_failed ? get_used_unit_count(index) : 0;
+  }
+  return context_.assignment.is_degraded ? unit_count : 0;
+}
+
 void SegmentTable::return_spare_unit(const AllocationUnit& unit) {
   units_->free_withheld_unit(unit);
   signal_space_change();
@@ -290,9 +312,9 @@ PartitionProgress SegmentTable::update_progress() {
   const uint64_t required_count =
       get_reserve_segment_count(StreamKind::journal) +
       divide_round_up(reserves_.min_free_bytes, std::max<uint64_t>(get_segment_bytes(), 1));
-  if (roots_.has_committed_in_epoch() && is_table_loaded_) {
-    regions_->return_spare_regions(required_count, [this] { return collect_journal_units(); });
-  }
+  const bool may_return_regions =
+      !roots_.has_committed_in_epoch() || !is_table_loaded_ ||
+      regions_->return_spare_regions(required_count, [this] { return collect_journal_units(); });
   const RegionRequest request = regions_->choose_request(required_count);
   const SpaceUsage usage = get_usage();
   return {.id = context_.assignment.id,
@@ -301,6 +323,8 @@ PartitionProgress SegmentTable::update_progress() {
           .requested_region_count = request.requested_count,
           .optional_region_count = request.optional_count,
           .returned_regions = regions_->get_returned_regions(),
+          .has_no_spare_region = context_.assignment.pool_shortage_region_count > 0 &&
+                                 !may_return_regions && usage.releasing_bytes == 0,
           .used_bytes = usage.used_bytes,
           .free_bytes = usage.free_bytes};
 }

@@ -30,6 +30,8 @@ struct SpaceReserves {
   uint32_t destage_segment_count = 2;
   // The partition also asks for regions until this much is free above the reserves.
   uint64_t min_free_bytes = 0;
+  // Of map_segment_count. Moved blocks may take them too, but they do not count as available.
+  uint32_t shared_map_segment_count = 0;
 
   bool operator==(const SpaceReserves&) const = default;
 };
@@ -95,6 +97,10 @@ class SegmentTable final : public SegmentPool, public TableSectionSource {
   // Returns false, and frees `unit`, unless the segment is closed and still has `layout`. The old
   // unit is reused as a released segment's would be.
   bool replace_unit(const SegmentLayout& layout, uint32_t column_index, const AllocationUnit& unit);
+  // Returns whether the devices that one of `columns` could move to are full.
+  bool lacks_spare_units(const SegmentLayout& layout, std::bitset<max_column_count> columns) const;
+  // Returns how many units in use are on failed drives.
+  uint64_t count_missing_units() const;
   void return_spare_unit(const AllocationUnit& unit);
   void end_degraded_table_segment() { writer_->end_degraded_segment(); }
   // Returns whether no device is left for a spare unit of the segment. While restriping is set,

@@ -28,7 +28,8 @@ constexpr size_t stream_kind_limit = 8;
 // Why the collector must empty a segment, however full it is. The values are stored.
 enum class EvacuationCause : uint8_t {
   none,
-  sparse,   // It lacks a column, and its live pages are fewer than a rebuild would write.
+  // It lacks a column, and no spare unit is free or its live pages are fewer than that would hold.
+  sparse,
   damaged,  // It has lost pages.
 };
 

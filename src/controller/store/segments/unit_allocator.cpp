@@ -165,18 +165,39 @@ std::optional<SegmentLayout> UnitAllocator::take_segment_units() {
 std::optional<AllocationUnit> UnitAllocator::take_spare_unit(const SegmentLayout& layout,
                                                              uint32_t column_index) {
   for (const DeviceCandidate& device : list_devices(false)) {
-    bool is_eligible = device.drive_index.has_value();
-    for (uint32_t column = 0; column < layout.get_column_count(); ++column) {
-      is_eligible &= column == column_index ||
-                     get_device_index(layout.units[column].drive_index) != device.device_index;
-    }
-    if (is_eligible) {
+    if (device.drive_index && !has_other_column(layout, column_index, device.device_index)) {
       const AllocationUnit unit = take_unit(*device.drive_index);
       add_withheld_unit(unit, 1);
       return unit;
     }
   }
   return std::nullopt;
+}
+
+bool UnitAllocator::are_spare_devices_full(const SegmentLayout& layout,
+                                           uint32_t column_index) const {
+  bool has_spare_device = false;
+  for (uint32_t index = 0; index < drive_count; ++index) {
+    if (!context_.assignment.drives[index].is_failed &&
+        !has_other_column(layout, column_index, get_device_index(index))) {
+      if (count_free_units(index) > 0) {
+        return false;
+      }
+      has_spare_device = true;
+    }
+  }
+  return has_spare_device;
+}
+
+bool UnitAllocator::has_other_column(const SegmentLayout& layout, uint32_t column_index,
+                                     uint32_t device_index) const {
+  for (uint32_t column = 0; column < layout.get_column_count(); ++column) {
+    if (column != column_index &&
+        get_device_index(layout.units[column].drive_index) == device_index) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void UnitAllocator::add_withheld_unit(const AllocationUnit& unit, int32_t unit_count) {

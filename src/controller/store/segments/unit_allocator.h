@@ -56,6 +56,8 @@ class UnitAllocator {
   std::optional<SegmentLayout> take_segment_units();
   // Returns a withheld unit on a device that has no other column of `layout`.
   std::optional<AllocationUnit> take_spare_unit(const SegmentLayout& layout, uint32_t column_index);
+  // Returns whether such devices exist, and none has a free unit.
+  bool are_spare_devices_full(const SegmentLayout& layout, uint32_t column_index) const;
   // Call it when a unit leaves an entry, and with -1 when a withheld one enters an entry.
   void add_withheld_unit(const AllocationUnit& unit, int32_t unit_count);
   void free_withheld_unit(const AllocationUnit& unit);
@@ -124,6 +126,8 @@ class UnitAllocator {
   uint64_t count_best_segments(
       std::vector<DeviceCandidate> devices,
       absl::FunctionRef<uint64_t(std::span<const DeviceCandidate>)> count) const;
+  bool has_other_column(const SegmentLayout& layout, uint32_t column_index,
+                        uint32_t device_index) const;
   bool has_failed_drive(uint32_t device_index) const;
   const Capacity& get_capacity() const;
   AllocationUnit take_unit(uint32_t drive_index);

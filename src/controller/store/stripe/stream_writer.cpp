@@ -19,9 +19,13 @@ uint32_t get_stripe_row_limit(const StoreGeometry& geometry, uint32_t data_width
 
 }  // namespace
 
+uint32_t get_stripe_capacity(const StoreGeometry& geometry, uint32_t data_width) {
+  return count_fitting_pages(get_stripe_row_limit(geometry, data_width) * data_width);
+}
+
 uint32_t get_page_capacity(const StoreGeometry& geometry, uint32_t data_width) {
-  const uint32_t row_count = get_stripe_row_limit(geometry, data_width);
-  return geometry.get_unit_row_count() / row_count * count_fitting_pages(row_count * data_width);
+  return geometry.get_unit_row_count() / get_stripe_row_limit(geometry, data_width) *
+         get_stripe_capacity(geometry, data_width);
 }
 
 // Reserves a stripe's rows. The stripe fails unless mark_durable is called.
@@ -170,6 +174,7 @@ Task<> StreamWriter::write_stripe(PageBatch& batch, PageSpan pages,
     unwritten_spans.push_back(pages);
   } else {
     batch.hold_segment(pool_, segment.layout.id);
+    segment.page_count += pages.page_count;
     stripe.mark_durable(last_summary);
   }
 }

@@ -15,6 +15,8 @@
 
 namespace dyad {
 
+// Returns how many pages a stripe of the largest size holds, without its summaries.
+uint32_t get_stripe_capacity(const StoreGeometry& geometry, uint32_t data_width);
 // Returns how many pages a segment holds in stripes of the largest size, without their summaries.
 uint32_t get_page_capacity(const StoreGeometry& geometry, uint32_t data_width);
 
@@ -29,6 +31,8 @@ class StreamWriter final : public PageWriter {
 
   // Returns the segment that takes the next stripe, or 0.
   SegmentId get_open_segment_id() const;
+  // Returns how many pages that segment has, without summaries and padding.
+  uint32_t get_open_page_count() const { return segment_ != nullptr ? segment_->page_count : 0; }
   // Lets that segment close, so that it can be collected. Its remaining rows stay unused.
   void end_segment();
   // The same, if one of its drives has failed or was replaced.
@@ -39,6 +43,7 @@ class StreamWriter final : public PageWriter {
     SegmentLayout layout;
     uint32_t submitted_row_count = 0;
     uint32_t durable_row_count = 0;
+    uint32_t page_count = 0;  // In the durable rows.
     uint32_t first_failed_row = UINT32_MAX;
     uint32_t stripe_count = 0;  // In flight.
     PrecedingSummaries summaries;

@@ -133,6 +133,8 @@ class ArrayModel {
     return describe_transition(transition);
   }
 
+  bool is_mirror_link_down = false;
+
  private:
   // Rule S1: only the partition's holder gets a volume, and a fence covers the partition.
   void check_holder_change(const ArrayState& before, const VolumeState& volume,
@@ -189,7 +191,8 @@ class ArrayModel {
         .cache_id = node.cache_id,
         .is_partner_drained = get_slot_config(*state_.config, get_partner(slot)).drained(),
         .protected_boot_id = has_session() || partner.is_running() ? partner.boot_id : 0,
-        .do_both_have_batteries = true};
+        .do_both_have_batteries = true,
+        .is_mirror_link_down = is_mirror_link_down};
     if (has_session()) {
       self.session = {
           .session_id = session_id_, .boot_id = partner.boot_id, .cache_id = partner.cache_id};

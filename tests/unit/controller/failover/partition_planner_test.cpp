@@ -59,6 +59,22 @@ TEST_F(PartitionPlan, APartitionVisitsTheOnlyControllerThatCanRecoverAVolume) {
   EXPECT_EQ(model_.find_owner(6), Slot::a);
 }
 
+TEST_F(PartitionPlan, WithoutAMirrorLinkTheOnlyControllerThatCanRecoverAVolumeTakesOver) {
+  model_.get_node(Slot::a).damaged_ids = {2};
+  model_.stop_controller(Slot::b);
+  model_.run_until_idle();
+  model_.boot_controller(Slot::b);
+  model_.get_node(Slot::b).damaged_ids = {1};
+  model_.is_mirror_link_down = true;
+  model_.run_until_idle();
+  EXPECT_EQ(model_.find_owner(2), std::nullopt);  // A takeover would stop volume 1.
+
+  model_.get_node(Slot::b).damaged_ids = {};
+  model_.run_until_idle();
+  EXPECT_EQ(model_.find_owner(1), Slot::b);
+  EXPECT_EQ(model_.find_owner(2), Slot::b);
+}
+
 TEST_F(PartitionPlan, AVolumeThatFailsEverywhereDoesNotDelayTheFailback) {
   model_.get_node(Slot::a).failing_ids = model_.get_node(Slot::b).failing_ids = {2};
   model_.boot_controller(Slot::b);

@@ -106,6 +106,17 @@ TEST(PartitionSpace, MeasuresAVolumeExactlyOnceIdleAndRightAfterATakeover) {
   EXPECT_TRUE(array.fixture.run_until(is_exact, 1s));
 }
 
+TEST(PartitionSpace, FreesADeletedVolumesBlocksInAnOpenSegment) {
+  ModelArray array(1, {.geometry = wide_geometry});
+  ModelArray::Volume& volume = array.create_volume(100);
+  ASSERT_TRUE(array.fill_volume(volume));
+  ASSERT_TRUE(array.wait_until_clean());
+  const uint64_t allocated_bytes = array.get_allocated_bytes();
+  array.delete_volume(volume.log.get_volume_id());
+  array.run_for(1s);
+  EXPECT_LT(array.get_allocated_bytes(), allocated_bytes);
+}
+
 TEST(PartitionSpace, BoundsDeadPagesByWhatTheFileSystemHasFree) {
   constexpr uint64_t volume_bytes = 1000 * page_bytes;
   ModelArray array(1, growing_pool);
