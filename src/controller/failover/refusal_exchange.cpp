@@ -81,8 +81,12 @@ void RefusalExchange::add_boot_refusal(wire::ControllerReport& report) const {
   }
 }
 
+// After a pause, the last reply can be from a process that a shard has since seen replaced.
 void RefusalExchange::confirm_enclosure() {
-  confirmed_run_id_ = access_.witness->get_known_position().run_id;
+  if (const auto position =
+          access_.witness->find_process_position(enclosure_boot_id_.value_or(0))) {
+    confirmed_run_id_ = position->run_id;
+  }
 }
 
 const StorePosition& RefusalExchange::update_confirmed_position() {

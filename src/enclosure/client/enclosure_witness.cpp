@@ -15,6 +15,11 @@ StorePosition EnclosureWitness::get_known_position() const {
   return known_.position;
 }
 
+std::optional<StorePosition> EnclosureWitness::find_process_position(BootId boot_id) const {
+  const std::lock_guard lock(mutex_);
+  return boot_id == accepted_boot_id_ ? std::optional(known_.position) : std::nullopt;
+}
+
 Status EnclosureWitness::verify_enclosure(const StoreSummary& expected, StoreSummary present,
                                           uint16_t protocol_version, BootId boot_id) {
   Status counter_status = check_position_reached(expected.position, present);
@@ -33,6 +38,7 @@ Status EnclosureWitness::verify_enclosure(const StoreSummary& expected, StoreSum
   const bool is_new_verdict = status_.refusal != get_message(status);
   status_.refusal = get_message(status);
   if (status.ok() && !present.array_uuid.empty()) {
+    accepted_boot_id_ = boot_id;
     known_.array_uuid = present.array_uuid;
     known_.enclosure_id = std::max(known_.enclosure_id, present.enclosure_id);
     advance_position(present.position);

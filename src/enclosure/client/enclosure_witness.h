@@ -18,6 +18,8 @@ class EnclosureWitness {
  public:
   StoreSummary get_known_summary() const;
   StorePosition get_known_position() const;
+  // Returns nullopt if it has accepted another enclosure process since that one.
+  std::optional<StorePosition> find_process_position(BootId boot_id) const;
 
   // `expected` is a result of get_known_summary from before the enclosure produced `present`. The
   // first enclosure that holds an array defines the identity. A process that was refused stays
@@ -56,6 +58,7 @@ class EnclosureWitness {
   StoreSummary known_;  // Its markers are those learned during its generation. It has no runs.
   std::vector<StoreRun> runs_;  // Of the last accepted enclosure.
   EnclosureStatus status_;
+  BootId accepted_boot_id_ = 0;
   BootId refused_boot_id_ = 0;
   bool is_store_old_ = false;
   bool lacks_only_checkpoint_ = false;
