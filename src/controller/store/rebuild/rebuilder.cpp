@@ -11,6 +11,7 @@ constexpr uint32_t survey_slice_segment_count = 1024;
 // A replacement has its share once it lacks at most this part of another drive's units, and one
 // more.
 constexpr uint32_t imbalance_divisor = 32;
+constexpr uint32_t interim_rebuild_divisor = 1024;
 
 }  // namespace
 
@@ -42,7 +43,7 @@ bool Rebuilder::is_rebuild_due() const {
 
 Task<> Rebuilder::run_rebuilds() {
   SegmentTable& table = segments_.get_table();
-  for (;;) {
+  for (std::vector<SegmentId> urgent_ids;;) {
     co_await context_.condition.wait_until([this] {
       return is_rebuild_due() || !is_balanced_ || balanced_drives_ != context_.assignment.drives;
     });
@@ -76,8 +77,17 @@ Task<> Rebuilder::run_rebuilds() {
     }
     const uint64_t replaced_count = replaced_unit_count_;
     co_await rebuild_segments(survey.urgent_ids);
+    // The collector may have freed the urgent segments meanwhile, which only a survey shows.
+    if (std::exchange(urgent_ids, survey.urgent_ids) != survey.urgent_ids && !urgent_ids.empty()) {
+      continue;
+    }
     if (replaced_unit_count_ == replaced_count) {
-      co_await rebuild_segments(survey.other_ids);
+      // While some segment has no redundancy, the others must not delay the next survey for long.
+      const size_t max_count =
+          survey.max_missing_column_count < context_.get_geometry().parity_count
+              ? SIZE_MAX
+              : max_rebuild_count_ + table.get_id_limit() / interim_rebuild_divisor;
+      co_await rebuild_segments(survey.other_ids, max_count);
     }
     if (replaced_unit_count_ == replaced_count) {
       co_await context_.condition.sleep_for(rebuild_retry_delay);
@@ -150,11 +160,14 @@ bool Rebuilder::request_evacuation_if_due(const SegmentInfo& segment, uint32_t m
 }
 
 // Another failure ends it, since other segments may be more urgent then.
-Task<> Rebuilder::rebuild_segments(std::span<const SegmentId> ids) {
+Task<> Rebuilder::rebuild_segments(std::span<const SegmentId> ids, size_t max_unit_count) {
+  const uint64_t start_count = replaced_unit_count_;
   PacedJob job(context_);
   job.set_share(rebuild_share);
   TaskGroup rebuilds(context_.condition);
-  for (size_t index = 0; index < ids.size() && surveyed_drives_ == context_.assignment.drives;
+  for (size_t index = 0;
+       index < ids.size() && replaced_unit_count_ - start_count < max_unit_count &&
+       surveyed_drives_ == context_.assignment.drives;
        ++index) {
     rebuilds.spawn(rebuild_segment(ids[index], job));
     co_await context_.condition.sleep_for({});

@@ -47,7 +47,8 @@ class Rebuilder {
   Task<> run_rebuilds();
   Task<> run_root_moves();
   Task<Survey> survey_segments();
-  Task<> rebuild_segments(std::span<const SegmentId> ids);
+  // It begins no further segment once it has replaced `max_unit_count` units.
+  Task<> rebuild_segments(std::span<const SegmentId> ids, size_t max_unit_count = SIZE_MAX);
   bool request_evacuation_if_due(const SegmentInfo& segment, uint32_t missing_count);
   Task<> rebuild_segment(SegmentId id, PacedJob& job);
   // Moves units from the fullest drives to the replacements, in one pass over the segments.
