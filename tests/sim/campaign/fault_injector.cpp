@@ -404,7 +404,10 @@ void FaultInjector::change_firmware() {
     }
     administrator_.start_upgrade(fmt::format("1.{}.0{}", ++upgrade_count_, suffix));
   } else if (random_.draw_percent(50)) {
-    administrator_.start_rollback();
+    // A defective image whose trial a later upgrade has ended would stay (KI-28).
+    if (array_.get_stored_config().upgrade().source().version().find('-') == std::string::npos) {
+      administrator_.start_rollback();
+    }
   } else if (random_.draw_percent(50)) {
     has_paused_upgrade_ = true;
     administrator_.pause_upgrade();
