@@ -216,9 +216,9 @@ void add_pool_metrics(MetricWriter& writer, const ArrayView& view) {
                     pool.space.used_bytes);
   writer.add_metric("pool_snapshot_bytes", "The part that only snapshots read.",
                     pool.space.snapshot_bytes);
+  writer.begin_family("pool_time_until_full_seconds", "At the growth of the last day.");
   if (pool.space.time_until_full) {
-    writer.add_metric("pool_seconds_until_full", "At the growth of the last day.",
-                      *pool.space.time_until_full / 1s);
+    writer.add_sample("", *pool.space.time_until_full / 1s);
   }
   writer.add_metric("pool_tolerated_drive_failures", "Further failures that all data survives.",
                     pool.tolerated_drive_failure_count);
