@@ -12,6 +12,9 @@ namespace {
 // New chains begin above it, since snapshots and barriers may have the numbers of lost ones.
 constexpr VersionId lost_tree_version_id = 1U << 31;
 
+// Each change of has_no_spare_region is a transaction, and under load its causes alternate.
+constexpr Duration region_refusal_retention = 1s;
+
 Task<> stop_unless_ok(StoreContext& context, Status status) {
   if (!status.ok()) {
     log_error("partition {}: {}", context.assignment.id, get_message(status));
@@ -359,7 +362,11 @@ PartitionProgress PartitionStore::get_progress() {
   progress.last_scrub = scrubber_.get_last_result();
   progress.unmerged_bytes =
       map_.get_statistics().unmerged_leaf_count * typical_leaf_entry_count * page_bytes;
-  progress.has_no_spare_region &= !space_.is_freeing_space();
+  const TimePoint now = context_.reactor.get_time();
+  if (progress.has_no_spare_region && !space_.is_freeing_space()) {
+    refusal_end_time_ = now + region_refusal_retention;
+  }
+  progress.has_no_spare_region = now < refusal_end_time_ && progress.returned_regions.empty();
   progress.usage = usage_meter_.get_usage();
   return progress;
 }

@@ -100,6 +100,7 @@ class PartitionStore {
   std::vector<Storage*> volumes_;
   std::vector<Store*> stores_;  // Of the volumes that are served.
   StarvationDetector starvation_detector_;
+  TimePoint refusal_end_time_ = TimePoint::min();  // Until then, it has no spare region.
 
   StoreContext context_;
   SegmentStore segments_{context_};
