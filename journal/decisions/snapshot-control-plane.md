@@ -62,4 +62,10 @@ A lab pool of 1.8 GiB took three cycles of creating, filling and deleting a volu
 | List one volume's | 45; 67 |
 | List all, with every volume of each | 523; 778 |
 
-The text of the last now asks for four volumes of each snapshot. The hosts' longest wait was 37 to 62 ms without a snapshot, and 32 to 69 ms with ten, so that run shows only that the hold is below the machine's noise.
+The text of the last now asks for four volumes of each snapshot, and took 61; 78 ms at a load average of 50. With 18,000 snapshots of one volume each it took 850 ms, so the target of 200 ms
+holds only for a page (130 ms).
+
+512 schedules of one volume each, all overdue, gave 50 snapshots a second. Controller b waited only until a schedule was a second late, so both worked on the same list, and 7,000 transactions lost their race. It now also waits while the
+configuration's clock is under a second old, which gave 60 a second with 7 lost races.
+
+The hosts' longest wait was 37 to 62 ms without a snapshot, and 32 to 69 ms with ten, so that run shows only that the hold is below the machine's noise.

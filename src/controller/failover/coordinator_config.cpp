@@ -36,7 +36,8 @@ void Coordinator::start_snapshot_services() {
       .clock = retention_clock_,
       .exchange = *version_exchange_,
       .updates = *version_updates_,
-      .should_yield = [this, &access] { return access.slot == Slot::b && !is_last_controller(); },
+      .should_yield = [this,
+                       &access] { return access.slot == Slot::b && get_session() != nullptr; },
       .get_unix_time = options_.get_unix_time});
 }
 

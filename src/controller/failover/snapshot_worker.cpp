@@ -37,8 +37,13 @@ SnapshotWorker::SnapshotWorker(Services services) : services_(std::move(services
 }
 
 bool SnapshotWorker::is_due(uint64_t time_us) const {
-  const uint64_t grace_us = services_.should_yield() ? partner_grace_period / 1us : 0;
-  return services_.clock.read_time_us(services_.reactor.get_time()) >= time_us + grace_us;
+  // A partner that still commits transactions is working through a backlog, and two workers would
+  // only void each other's attempts.
+  if (services_.should_yield()) {
+    time_us =
+        std::max(time_us, get_config().store().retention_time_us()) + partner_grace_period / 1us;
+  }
+  return services_.clock.read_time_us(services_.reactor.get_time()) >= time_us;
 }
 
 std::vector<std::string> SnapshotWorker::list_due_schedules() const {

@@ -2,7 +2,7 @@
 // storing the retention clock.
 //
 // It keeps no state that matters. Each step checks in its transaction that it is still due, so both
-// controllers may try one, and it takes effect once. Controller b lets a live partner go first.
+// controllers may try one, and it takes effect once. In a mirror session, b lets a go first.
 #pragma once
 
 #include "controller/failover/retention_clock.h"
