@@ -289,7 +289,10 @@ def test_a_rollback_names_each_use_and_then_keeps_a_clone(lab):
     lab.wait_until_hosts_have_left()
     lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
     lab.run_command("upgrade", "activate")
-    lab.wait_for_status(lambda status: status["pool"]["unconverted_bytes"] == 0, "the conversion")
+    lab.wait_for_status(
+        lambda status: not status["pool"]["unconverted_bytes"] and not status["pool"]["conversion"],
+        "the conversion",
+    )
     for command in [
         "snapshot create first vol1",
         "volume clone vol1@first frozen --read-only",
