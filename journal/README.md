@@ -114,6 +114,7 @@ Benchmarks, profiles and test campaigns, with their methods and results.
 - [Waits beside restores that did not reproduce at a smaller scale](measurements/small-writes-fall-behind-restore.md)
 - [Predicting whether one controller can carry the load](measurements/solo-capacity.md)
 - [The store's commands, single copies and memory](measurements/store-costs.md)
+- [What limits a survivor at format level 4](measurements/survivor-capacity.md)
 - [Takeovers at format level 4, in memory](measurements/takeover-at-level-4.md)
 - [The cost of an operation](measurements/throughput.md)
 
