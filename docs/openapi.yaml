@@ -359,6 +359,167 @@ paths:
                   volumes: {type: array, items: {type: string}}
                   undo_snapshot: {type: string, description: It gets the replaced data.}
         default: *error
+  /v1/volumes/{volume}/changes:
+    get:
+      summary: List the ranges that a snapshot maps, or that differ from another snapshot's
+      description: After a 503, repeat the request. It waits until the snapshots are on the drives.
+      parameters:
+        - &exported_volume {name: volume, in: path, required: true, schema: {type: string}, example: vol2}
+        - &exported_snapshot {name: snapshot, in: query, required: true, schema: {type: string}, example: nightly}
+        - &since {name: since, in: query, schema: {type: string}, description: The other snapshot.}
+        - &stream_id {name: stream_id, in: query, schema: {type: string}, description: "With it, the request fails if a snapshot was replaced."}
+        - &stream_offset {name: offset, in: query, schema: {type: integer}, description: "In bytes, a multiple of 4,096."}
+      responses:
+        "200":
+          description: One page of ranges, ascending. It may be empty before the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  ranges:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        offset_bytes: {type: integer}
+                        length_bytes: {type: integer}
+                        kind: {enum: [data, zeros]}
+                  next_offset: {type: [integer, "null"]}
+        default: *error
+  /v1/volumes/{volume}/export:
+    post:
+      summary: Get the header of a snapshot's stream, which backup.md describes
+      parameters: [*exported_volume]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {snapshot: {type: string}, since: {type: string}}}
+            example: {snapshot: nightly}
+      responses:
+        "200":
+          description: The controllers keep no state for an export.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  header: {type: string, contentEncoding: base64}
+                  stream_id: {type: string}
+                  owner: {enum: [a, b], description: The other controller forwards its reads.}
+        default: *error
+  /v1/volumes/{volume}/export-data:
+    get:
+      summary: Read the records of a part of a snapshot, with at most 8 MiB of data
+      parameters:
+        - *exported_volume
+        - *exported_snapshot
+        - *since
+        - *stream_id
+        - *stream_offset
+        - {name: end, in: query, schema: {type: integer}, description: "By default, the snapshot's size."}
+      responses:
+        "200":
+          description: Records, and an end record without a payload whose offset is the next request's.
+          content:
+            application/octet-stream: {}
+        default: *error
+  /v1/imports:
+    get:
+      summary: List the unfinished imports
+      responses:
+        "200":
+          description: All of them.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  imports:
+                    type: array
+                    items: {type: object, properties: {name: {type: string}, volume: {type: string}}}
+        default: *error
+    post:
+      summary: Begin an import, in a hidden volume
+      description: It expires 45 to 60 s after its last request for data. After a 503, repeat the request.
+      parameters: [*key]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                name: {type: string, description: A new name for the import.}
+                volume: {type: string}
+                header: {type: string, contentEncoding: base64}
+                force: {type: boolean}
+            example: {name: import1, volume: copy, header: &stream_header "RFlBRFNOQVABAAAAAAIAAAAAAAAAAAAAAAAQAAAAAAAAAAAAAAAAAAEBAQEBAQEBAQEBAQEBAQEAAAAAAAAAAAAAAAAAAAAAbGVkZ2VyAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAG1vbmRheQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAS0vN5bptOEs="}
+      responses:
+        "200":
+          description: >-
+            Unless the volume is new, the hidden one is its clone. The client must then discard
+            everything beyond the stream's size, and a whole stream's gaps.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  name: {type: string}
+                  size_bytes: {type: integer, description: Of the hidden volume.}
+                  is_new_volume: {type: boolean}
+                  owner: {enum: [a, b]}
+        default: *error
+  /v1/imports/{import}/data:
+    post:
+      summary: Write records to an import, and renew it
+      description: Requests may be repeated, and run in parallel. The client verifies the stream's end record.
+      parameters:
+        - &import {name: import, in: path, required: true, schema: {type: string}, example: import1}
+      requestBody:
+        description: At most 8 MiB of data in 4,096 records, or nothing.
+        content:
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: They are durable.
+          content:
+            application/json:
+              schema: {type: object, properties: {record_count: {type: integer}}}
+        default: *error
+  /v1/imports/{import}/finish:
+    post:
+      summary: Publish an import as a snapshot, and create or restore its volume
+      description: With an `undo_snapshot`, a restore has begun. After a 503, repeat the request.
+      parameters: [*import, *key]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                volume: {type: string}
+                header: {type: string, contentEncoding: base64}
+                force: {type: boolean}
+            example: {volume: copy, header: *stream_header}
+      responses:
+        "200":
+          description: The import has ended.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  volume: {type: string}
+                  snapshot: {type: string}
+                  base_snapshot: {type: [string, "null"]}
+                  undo_snapshot: {type: [string, "null"]}
+        default: *error
+  /v1/imports/{import}:
+    delete:
+      summary: Cancel an import
+      parameters: [*import, *key]
+      x-example-status: 404
+      responses: *deletion_responses
   /v1/schedules:
     get:
       summary: List the snapshot schedules
@@ -1388,7 +1549,7 @@ components:
       properties:
         name: {type: string}
         id: {type: integer}
-        kind: {enum: [manual, scheduled, undo]}
+        kind: {enum: [manual, scheduled, undo, imported]}
         time: {type: string}
         expiry_time: {type: [string, "null"]}
         locked: {type: boolean}

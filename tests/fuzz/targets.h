@@ -11,6 +11,7 @@ namespace dyad::fuzz {
 bool fuzz_applied_volumes(Input& input);
 bool fuzz_maintenance_section(Input& input);
 bool fuzz_audit_entry(Input& input);
+bool fuzz_backup_stream(Input& input);
 bool fuzz_block_map(Input& input);
 bool fuzz_cache_file(Input& input);
 bool fuzz_certificate(Input& input);
@@ -45,6 +46,7 @@ struct Target {
 constexpr std::array all_targets{Target{"applied_volumes", fuzz_applied_volumes},
                                  Target{"maintenance_section", fuzz_maintenance_section},
                                  Target{"audit_entry", fuzz_audit_entry},
+                                 Target{"backup_stream", fuzz_backup_stream},
                                  Target{"block_map", fuzz_block_map},
                                  Target{"cache_file", fuzz_cache_file},
                                  Target{"certificate", fuzz_certificate},

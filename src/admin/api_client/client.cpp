@@ -26,6 +26,7 @@ constexpr Duration unknown_outcome_timeout = 30s;
 constexpr Duration token_rotation_timeout = 2s;
 constexpr Duration min_poll_interval = 2ms;
 constexpr Duration max_poll_interval = 100ms;
+constexpr size_t max_data_bytes = 8 * mib;  // The reply for which exchange_data allows time.
 constexpr size_t max_certificate_bytes = 64 * kib;
 
 TimePoint get_time() { return std::chrono::steady_clock::now(); }
@@ -229,6 +230,33 @@ StatusOr<Json> Client::send_change(const std::string& method, const std::string&
                  : make_error(StatusCode::kUnavailable, "nothing was changed: {}", cause);
     }
     std::this_thread::sleep_for(max_poll_interval);
+  }
+}
+
+StatusOr<std::string> Client::exchange_data(const std::string& method, const std::string& path,
+                                            std::string_view body, std::atomic<Slot>& slot,
+                                            Duration timeout) const {
+  const TimePoint deadline = get_time() + timeout;
+  Client client = *this;  // Its token can change.
+  for (Slot next_slot = slot;; next_slot = get_partner(next_slot)) {
+    HttpRequest request = client.build_request(options_.slot.value_or(next_slot), method, path);
+    request.body = body;
+    TransferGroup transfers;
+    transfers.start_request(request,
+                            get_request_timeout(body.empty() ? max_data_bytes : body.size()) + 1s);
+    StatusOr<HttpReply> reply = *transfers.wait_for_result();
+    if (reply.ok() && reply->http_status == 200) {
+      slot = next_slot;
+      return std::move(reply->body);
+    }
+    const Status error = reply.ok() ? decode_reply(*reply).status() : reply.status();
+    // A spare with old firmware has an untrusted certificate.
+    const bool may_retry = !reply.ok() || is_transient(error) ||
+                           (absl::IsUnauthenticated(error) && client.reload_token());
+    if (!may_retry || get_time() >= deadline) {
+      return error;
+    }
+    std::this_thread::sleep_for(next_slot == slot ? min_poll_interval : max_poll_interval);
   }
 }
 

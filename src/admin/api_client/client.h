@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <optional>
 
 #include "common/base/ids.h"
@@ -49,6 +50,13 @@ class Client {
   // Sends a change with the field "force". `path` has no query.
   StatusOr<Json> send_forced_change(const std::string& method, const std::string& path,
                                     std::string_view body = {});
+
+  // Sends a request that can be repeated without harm, and returns the reply's body. It asks `slot`
+  // first, and sets that to the controller that has answered. Unlike the other functions, several
+  // threads may call it at once. It gives up after `timeout` without an answer.
+  StatusOr<std::string> exchange_data(const std::string& method, const std::string& path,
+                                      std::string_view body, std::atomic<Slot>& slot,
+                                      Duration timeout) const;
 
  private:
   Client() = default;

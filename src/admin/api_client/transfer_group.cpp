@@ -17,12 +17,7 @@ namespace dyad::api {
 namespace {
 
 constexpr size_t max_reply_bytes = 64 * mib;
-
-size_t append_reply_data(char* data, size_t /*element_bytes*/, size_t byte_count, void* output) {
-  auto& body = *static_cast<std::string*>(output);
-  body.append(data, byte_count);
-  return body.size() <= max_reply_bytes ? byte_count : 0;
-}
+constexpr long transfer_buffer_bytes = 256 * kib;
 
 // The stored configuration has such a certificate in place of the sealed one. Unlike any other of
 // an array, it names no management address.
@@ -60,8 +55,10 @@ class TransferGroup::Transfer {
     set_option(CURLOPT_PROXY, "");  // Ignores the environment's https_proxy.
     set_option(CURLOPT_TIMEOUT_MS, std::max(timeout / 1ms, 1L));
     set_option(CURLOPT_NOSIGNAL, 1L);
+    set_option(CURLOPT_BUFFERSIZE, transfer_buffer_bytes);
+    set_option(CURLOPT_UPLOAD_BUFFERSIZE, transfer_buffer_bytes);
     set_option(CURLOPT_WRITEFUNCTION, append_reply_data);
-    set_option(CURLOPT_WRITEDATA, &reply_body_);
+    set_option(CURLOPT_WRITEDATA, this);
     set_option(CURLOPT_OPENSOCKETFUNCTION, open_socket);
     set_option(CURLOPT_OPENSOCKETDATA, this);
     set_option(CURLOPT_PRIVATE, this);
@@ -96,6 +93,19 @@ class TransferGroup::Transfer {
   }
 
  private:
+  static size_t append_reply_data(char* data, size_t /*element_bytes*/, size_t byte_count,
+                                  void* context) {
+    auto& transfer = *static_cast<Transfer*>(context);
+    std::string& body = transfer.reply_body_;
+    if (body.empty()) {
+      curl_off_t declared_bytes = 0;
+      curl_easy_getinfo(transfer.handle_, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &declared_bytes);
+      body.reserve(std::clamp<curl_off_t>(declared_bytes, 0, max_reply_bytes));
+    }
+    body.append(data, byte_count);
+    return body.size() <= max_reply_bytes ? byte_count : 0;
+  }
+
   static curl_socket_t open_socket(void* context, curlsocktype /*purpose*/,
                                    curl_sockaddr* address) {
     auto& transfer = *static_cast<Transfer*>(context);

@@ -1,6 +1,7 @@
 dyad_add_module(cli DEPENDS
                 CLI11::CLI11
                 dyad_api_client
+                dyad_backup_stream
                 dyad_console
                 dyad_fleet
                 dyad_install

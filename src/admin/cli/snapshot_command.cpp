@@ -1,3 +1,4 @@
+#include "admin/cli/backup_transfer.h"
 #include "admin/cli/snapshot_commands.h"
 #include "common/base/text_table.h"
 #include "common/base/units.h"
@@ -102,23 +103,6 @@ void add_snapshot_delete_command(const Command& parent) {
   });
 }
 
-// All volumes of a restore switch in one transaction, so any of them shows its end.
-Status wait_for_restore(ArraySession& session, const Json& restore) {
-  const auto has_ended = [](const Json& volume) {
-    return volume.at("restoring") == false && volume.at("served") == true;
-  };
-  for (const Json& name : restore.at("volumes")) {
-    const StatusOr<Json> volume =
-        explain_timeout(session.client.wait_until("/v1/volumes/" + name.get<std::string>(),
-                                                  has_ended, destage_wait_timeout),
-                        "the restore continues, and its volumes serve no I/O until it ends");
-    if (!absl::IsNotFound(volume.status())) {
-      return volume.status();
-    }
-  }
-  return {};
-}
-
 std::string format_restore(const Json& restore) {
   return fmt::format(
       "Restored {} from snapshot {}. For 24 hours, snapshot {} has the replaced data.\n",
@@ -146,11 +130,32 @@ void add_snapshot_restore_command(const Command& parent) {
 }  // namespace
 
 void add_snapshot_commands(const Command& program) {
-  const Command parent = program.add_subcommand("snapshot", "Take, list and restore snapshots");
+  const Command parent =
+      program.add_subcommand("snapshot", "Take, restore, export and import snapshots");
   add_snapshot_create_command(parent);
   add_snapshot_list_command(parent);
   add_snapshot_delete_command(parent);
   add_snapshot_restore_command(parent);
+  add_diff_command(parent);
+  add_export_command(parent);
+  add_import_command(parent);
+}
+
+// All volumes of a restore switch in one transaction, so any of them shows its end.
+Status wait_for_restore(ArraySession& session, const Json& restore) {
+  const auto has_ended = [](const Json& volume) {
+    return volume.at("restoring") == false && volume.at("served") == true;
+  };
+  for (const Json& name : restore.at("volumes")) {
+    const StatusOr<Json> volume =
+        explain_timeout(session.client.wait_until("/v1/volumes/" + name.get<std::string>(),
+                                                  has_ended, destage_wait_timeout),
+                        "the restore continues, and its volumes serve no I/O until it ends");
+    if (!absl::IsNotFound(volume.status())) {
+      return volume.status();
+    }
+  }
+  return {};
 }
 
 StatusOr<Json> post_after_destage(ArraySession& session, const std::string& path,

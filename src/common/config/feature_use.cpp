@@ -1,6 +1,7 @@
 #include "common/config/feature_use.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "common/config/host_edits.h"
@@ -94,7 +95,11 @@ Users list_users(const wire::ArrayConfig& config, Feature feature) {
     case Feature::snapshot_schedules:
       return select_users("schedule", config.store().schedules(), [](const auto&) { return true; });
     case Feature::deleted_volumes:
-      return select_users("volume", config.store().deleted_volumes(), is_deleted);
+      return select_users("volume", config.store().deleted_volumes(),
+                          std::not_fn(&wire::VolumeConfig::has_import_state));
+    case Feature::imports:
+      return select_users("import", config.store().deleted_volumes(),
+                          std::mem_fn(&wire::VolumeConfig::has_import_state));
     case Feature::read_only_clones:
       return select_users("volume", config.volumes(), std::mem_fn(&wire::VolumeConfig::read_only));
     case Feature::store:            // A rollback converts its volumes back.

@@ -50,6 +50,9 @@ std::vector<EarlyExpiry> list_early_expiries(const wire::ArrayConfig& config,
                                              const RecordSet& records, size_t max_count) {
   std::vector<EarlyExpiry> candidates;
   for (const wire::VolumeConfig& volume : config.store().deleted_volumes()) {
+    if (volume.has_import_state()) {
+      continue;
+    }
     candidates.push_back(
         {.start_time_us = volume.deletion().expiry_time_us() - deleted_volume_retention / 1us,
          .volume_id = volume.id()});

@@ -96,7 +96,8 @@ Status retain_volume(wire::ArrayConfig& config, std::string_view name, bool forc
 StatusOr<const wire::VolumeConfig*> find_deleted_volume(const wire::ArrayConfig& config,
                                                         std::string_view name_or_uuid) {
   for (const wire::VolumeConfig& volume : std::views::reverse(config.store().deleted_volumes())) {
-    if (volume.name() == name_or_uuid || format_uuid(volume.uuid()) == name_or_uuid) {
+    if (!volume.has_import_state() &&
+        (volume.name() == name_or_uuid || format_uuid(volume.uuid()) == name_or_uuid)) {
       return &volume;
     }
   }

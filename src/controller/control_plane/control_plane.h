@@ -94,6 +94,16 @@ using RecordMutation = Callback<Status(const ArrayView& view, RecordEditor& reco
 ArrayMutation to_array_mutation(RecordMutation mutation);
 ArrayMutation to_array_mutation(ConfigMutation mutation);
 
+class Reactor;
+class VolumeService;
+
+// Where the array's own reads and writes of a volume begin, so that they use no control reactor
+// time.
+struct VolumePort {
+  VolumeService* volumes = nullptr;  // Null while this controller boots.
+  Reactor* reactor = nullptr;
+};
+
 // All functions and callbacks run on the control reactor.
 class ControlPlane {
  public:
@@ -143,6 +153,8 @@ class ControlPlane {
   virtual void find_lost_ranges(LostRangeQuery query) {
     query.on_done(absl::UnavailableError("this controller serves no volume"));
   }
+
+  virtual VolumePort get_volume_port(VolumeId /*volume_id*/) { return {}; }
 
   // While a restart is pending, this controller's iSCSI paths are in the standby state.
   virtual void set_restart_pending(bool /*is_pending*/) {}

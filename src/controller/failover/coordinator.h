@@ -76,6 +76,10 @@ class Coordinator : public ControlPlane, public CatalogSource {
     shards_ != nullptr ? shards_->find_lost_ranges(std::move(query))
                        : ControlPlane::find_lost_ranges(std::move(query));
   }
+  VolumePort get_volume_port(VolumeId volume_id) override {
+    return shards_ != nullptr ? VolumePort{shards_, &shards_->get_volume_reactor(volume_id)}
+                              : VolumePort();
+  }
   void release_unit(VolumeId volume_id, const UnitReservation& reservation,
                     Callback<void()> on_done) override;
   void report_host_paths() override { exchange_reports(); }

@@ -119,6 +119,7 @@ void RevocationTracker::record_changes(TrackedVolume& tracked, const wire::Volum
   const wire::VolumeConfig& old_config = *tracked.config;
   if ((config.read_only() && !old_config.read_only()) ||
       (is_deleted(config) && !is_deleted(old_config)) ||
+      config.has_import_state() != old_config.has_import_state() ||
       is_restoring(config) != is_restoring(old_config) ||
       config.restore_count() != old_config.restore_count()) {
     revocations.revoke_all(generation);

@@ -140,10 +140,9 @@ Transition plan_config_change(const ArrayState& state, const Observations& obser
   add_pool_reservations(state, config, transition);
 
   std::set<VolumeId> configured_ids;
-  for (const wire::VolumeConfig& volume : config.store().deleted_volumes()) {
-    configured_ids.insert(volume.id());
-  }
-  for (const wire::VolumeConfig& volume : config.volumes()) {
+  // An import's hidden volume begins as a deleted one.
+  for (const wire::VolumeConfig* stored : list_stored_volumes(config)) {
+    const wire::VolumeConfig& volume = *stored;
     configured_ids.insert(volume.id());
     if (const auto existing = state.volumes.find(volume.id()); existing == state.volumes.end()) {
       const Holder holder = choose_volume_holder(state, observations, config, volume, transition);

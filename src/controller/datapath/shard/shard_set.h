@@ -71,6 +71,9 @@ class ShardSet : public VolumeService {
   void reconnect_drives();
 
   void submit(IoRequest& request) override;
+  Reactor& get_volume_reactor(VolumeId volume_id) const {
+    return get_reactor(get_shard_index(volume_id));
+  }
 
   void check_invariants() const;
 

@@ -23,13 +23,18 @@ class ControlBridge {
   // result by then, or the bridge is stopped, the call fails with kUnknown.
   template <typename Result>
   Result run_operation(TimePoint deadline, Operation<Result> operation) {
+    return run_operation<Result>(reactor_, deadline, std::move(operation));
+  }
+  // The same, on any reactor.
+  template <typename Result>
+  Result run_operation(Reactor& reactor, TimePoint deadline, Operation<Result> operation) {
     const auto result = std::make_shared<std::optional<Result>>();
     Callback<void(Result)> on_done = [state = state_, result](Result value) {
       const std::lock_guard lock(state->mutex);
       *result = std::move(value);
       state->changed.notify_all();
     };
-    reactor_.post(
+    reactor.post(
         [deadline, operation = std::move(operation), on_done = std::move(on_done)]() mutable {
           if (std::chrono::steady_clock::now() < deadline) {
             operation(std::move(on_done));

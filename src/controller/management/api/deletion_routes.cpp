@@ -39,7 +39,9 @@ StatusOr<Json> handle_list_deleted_volumes(RequestContext& context, const std::s
   ASSIGN_OR_RETURN(const ArrayView view, context.get_view());
   Json volumes = Json::array();
   for (const wire::VolumeConfig& volume : view.config->store().deleted_volumes()) {
-    volumes.push_back(describe_deleted_volume(view, volume));
+    if (!volume.has_import_state()) {
+      volumes.push_back(describe_deleted_volume(view, volume));
+    }
   }
   return Json{{"volumes", std::move(volumes)}};
 }

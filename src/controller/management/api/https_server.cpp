@@ -199,10 +199,15 @@ void HttpsServer::serve_connections() {
 // for its client.
 Response HttpsServer::run_handler(const Request& request) {
   Request permitted_request = request;
-  permitted_request.read_body = [&](size_t max_bytes) {
+  permitted_request.run_without_permit = [this](absl::FunctionRef<void()> work) {
     release_handler_permit();
     const absl::Cleanup reacquire = [this] { acquire_handler_permit(); };
-    return request.read_body(max_bytes);
+    work();
+  };
+  permitted_request.read_body = [&](size_t max_bytes) {
+    StatusOr<std::string> body;
+    permitted_request.run_without_permit([&] { body = request.read_body(max_bytes); });
+    return body;
   };
   acquire_handler_permit();
   const absl::Cleanup release = [this] { release_handler_permit(); };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <condition_variable>
 #include <functional>
 #include <map>
@@ -23,6 +25,8 @@ struct Request {
   std::function<TimePoint()> get_deadline;
   // Call it at most once.
   std::function<StatusOr<std::string>(size_t max_bytes)> read_body;
+  // Runs its argument while the handler does not count against the limit of running handlers.
+  std::function<void(absl::FunctionRef<void()>)> run_without_permit = [](auto work) { work(); };
 };
 
 struct Response {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <semaphore>
+
 #include "common/base/units.h"
 #include "common/protocol/management.h"
 #include "controller/control_plane/control_plane.h"
@@ -26,6 +28,8 @@ struct Services {
   telemetry::Monitor* monitor = nullptr;
   const AuditForwarder* audit_forwarder = nullptr;
   std::mutex upload_mutex;  // Limits the memory of uploads to one image.
+  // Limits the chunks of exports and imports that are being read or written.
+  std::counting_semaphore<> chunk_permits{8};
 };
 
 // What a route's handler may do. It lives on a server thread, for one authenticated request.
@@ -57,6 +61,7 @@ class RequestContext {
   // Fails unless the token is in a configuration that is confirmed as current during this call.
   Status confirm_token();
 
+  Services& get_services() { return services_; }
   StatusOr<ArrayView> get_view();
   // See ControlPlane::read_records.
   StatusOr<RecordPage> read_records(RecordTable table, RecordRange range);

@@ -26,6 +26,8 @@ std::vector<std::span<const Route>> list_route_tables() {
       get_certificate_routes(),
       get_audit_routes(),
       get_snapshot_routes(),
+      get_export_routes(),
+      get_import_routes(),
   };
 }
 

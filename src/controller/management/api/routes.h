@@ -16,6 +16,7 @@ struct Route {
   StatusOr<Json> (*handle)(RequestContext& context, const std::string& name) = nullptr;
   StatusOr<Response> (*handle_raw)(RequestContext& context, const std::string& name) = nullptr;
   bool is_public = false;  // It needs no token.
+  bool is_logged = true;   // If false, only its failures are. A GET never is.
 };
 
 struct RouteMatch {
@@ -35,6 +36,8 @@ std::span<const Route> get_maintenance_routes();  // Shutdown and volume recover
 std::span<const Route> get_volume_routes();
 std::span<const Route> get_deletion_routes();
 std::span<const Route> get_snapshot_routes();
+std::span<const Route> get_export_routes();
+std::span<const Route> get_import_routes();
 std::span<const Route> get_host_routes();
 std::span<const Route> get_host_group_routes();
 std::span<const Route> get_console_routes();

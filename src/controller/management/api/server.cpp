@@ -99,7 +99,7 @@ class RunningServer final : public Server {
     }
     RequestContext context(request, services_, *std::move(token));
     StatusOr<Response> result = dispatch_request(context, match);
-    if (!is_public && request.method != "GET") {
+    if (!is_public && request.method != "GET" && (!result.ok() || match->route->is_logged)) {
       log_change(context, result.status());
     }
     Response response = result.ok() ? *std::move(result) : build_error_response(result.status());

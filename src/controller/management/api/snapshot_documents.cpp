@@ -31,7 +31,7 @@ SnapshotDescriber::SnapshotDescriber(const ArrayView& view, uint64_t max_member_
 
 Json SnapshotDescriber::describe_snapshot(const wire::Snapshot& snapshot,
                                           VolumeId volume_id) const {
-  constexpr std::array kind_names{"manual", "scheduled", "undo"};
+  constexpr std::array kind_names{"manual", "scheduled", "undo", "imported"};
   const uint64_t expiry_time_us = snapshot.expiry_time_us();
   Json document{
       {"name", snapshot.name()},

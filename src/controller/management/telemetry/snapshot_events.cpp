@@ -37,7 +37,7 @@ void record_erased_volumes(const wire::ArrayConfig& previous, const wire::ArrayC
     stored_ids.insert(volume->id());
   }
   for (const wire::VolumeConfig& volume : previous.store().deleted_volumes()) {
-    if (!stored_ids.contains(volume.id())) {
+    if (!stored_ids.contains(volume.id()) && !volume.has_import_state()) {
       record_shared_event("expiry",
                           fmt::format("The deleted volume '{}' was erased", volume.name()), false,
                           volume.id(), events);

@@ -1,0 +1,1 @@
+dyad_add_module(backup_stream DEPENDS dyad_config)
