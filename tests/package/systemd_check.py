@@ -94,6 +94,11 @@ class Site:
             for name in names:
                 self.guests[name].run_script("reboot", check=False)
 
+    def save_journals(self):
+        for name, guest in self.guests.items():
+            result = guest.run_script("journalctl --output=short-monotonic", check=False)
+            (self.directory / f"{name}.journal").write_text(result.stdout)
+
     def verify_data(self):
         self.run_script("""
             printf '[read]\\nfilename=load\\nrw=read\\nbs=64k\\n' >read.fio
@@ -341,8 +346,12 @@ def main():
     site = Site(*(path and path.resolve() for path in vars(arguments).values()))
     for step in STEPS_FROM_PREVIOUS_PACKAGE if arguments.previous_package else STEPS:
         start_time = time.monotonic()
-        step(site)
-        site.wait_until_redundant()
+        try:
+            step(site)
+            site.wait_until_redundant()
+        except AssertionError:
+            site.save_journals()
+            raise
         print(f"{step.__name__}: passed in {time.monotonic() - start_time:.0f} s", flush=True)
 
 
