@@ -34,6 +34,8 @@ struct MapBenchmarkOptions {
   uint64_t dirty_mib = 8000 / partition_count;
   uint64_t seconds = 60;
   uint64_t flush_ms = 300;
+  uint32_t snapshot_count = 0;
+  uint32_t snapshot_write_count = 750;
   BlockMapSettings settings;
 };
 
@@ -78,7 +80,7 @@ class MapBenchmark {
         std::pow(scale * random_.draw_fraction() + 1, 1 / (1 - zipf_exponent)));
     const uint64_t bits =
         options_.is_uniform ? random_.draw_bits() : mix_bits(get_position(family_id, rank));
-    return {bits % block_count_, family_id, first_version_id};
+    return {bits % block_count_, family_id, version_id_};
   }
 
   // The checksum identifies the key, so that every lookup is verified.
@@ -131,6 +133,14 @@ class MapBenchmark {
     co_await map_.finish_merges();
   }
 
+  Task<> take_snapshots() {
+    for (; version_id_ <= options_.snapshot_count; ++version_id_) {
+      std::vector<MapKey> keys(options_.snapshot_write_count);
+      std::ranges::generate(keys, [this] { return draw_key(); });
+      co_await destage_blocks(keys);
+    }
+  }
+
   // The write-back cache destages its oldest block, and answers reads of dirty ones.
   Task<> run_flush_interval() {
     std::vector<MapKey> destaged_keys;
@@ -173,6 +183,7 @@ class MapBenchmark {
     if (options_.is_prefilled) {
       co_await prefill_volumes();
     }
+    co_await take_snapshots();
     while (dirty_keys_.size() < options_.dirty_mib * mib / page_bytes) {
       co_await run_flush_interval();
     }
@@ -241,6 +252,7 @@ class MapBenchmark {
   uint64_t lookup_count_ = 0;
   uint64_t insert_count_ = 0;
   double insert_nanoseconds_ = 0;
+  VersionId version_id_ = first_version_id;
   uint32_t max_run_count_ = 0;
 };
 
@@ -259,6 +271,8 @@ int main(int argc, char** argv) {
   app.add_option("--dirty-mib", options.dirty_mib, "Its share of the dirty data");
   app.add_option("--seconds", options.seconds, "Of load, once the dirty data is at its limit");
   app.add_option("--flush-ms", options.flush_ms)->check(CLI::PositiveNumber);
+  app.add_option("--snapshots", options.snapshot_count, "Of each volume, before the load");
+  app.add_option("--snapshot-writes", options.snapshot_write_count, "To all 8, before each");
   app.add_option("--size-ratio", options.settings.size_ratio)->check(CLI::PositiveNumber);
   app.add_option("--small-run-leaves", options.settings.small_run_leaf_count);
   app.add_option("--step-leaves", options.settings.step_leaf_count)->check(CLI::PositiveNumber);

@@ -247,6 +247,45 @@ TEST_F(ThirdFailure, LostRootsGiveMediaErrorsInsteadOfZeros) {
   EXPECT_EQ(expect_permanent_loss_and_rebuild().size(), contents.size());
 }
 
+TEST_F(ThirdFailure, LostRootsLeaveSnapshotsAndClonesWithMediaErrorsAndNoDataOfOthers) {
+  const auto clone_volume = [this](const std::string& snapshot_name) {
+    VolumeId clone_id = 0;
+    EXPECT_OK(administrator.wait_for_result(
+        administrator.clone_volume(1, snapshot_name, [&](VolumeId id) { clone_id = id; })));
+    HostNode& host = array.get_hosts().front();
+    host.set_keys(clone_id, {{clone_id, get_volume_name(clone_id)}, /*sector_key=*/1});
+    EXPECT_OK(array.wait_until([&] { return host.get_initiator().find_namespace(clone_id); }));
+    return clone_id;
+  };
+  ASSERT_OK(administrator.wait_for_result(administrator.create_snapshot({.name = "old"}, {1})));
+  const VolumeId clone_id = clone_volume("old");
+  ASSERT_OK(array.write_block({clone_id, 0}));
+  ASSERT_OK(array.run_for(3s));
+  const DriveMask drives = find_root_drives();
+  fail_drives(drives);
+  restart_controllers();
+  ASSERT_OK(array.wait_for_message("more drives fail than the parity covers"));
+  ASSERT_OK(abandon_drives(drives));
+  ASSERT_OK(array.wait_until_settled());
+
+  ASSERT_OK_AND_ASSIGN(const history::WriteId source_contents, array.write_block({1, 1}));
+  ASSERT_OK_AND_ASSIGN(const history::WriteId clone_contents, array.write_block({clone_id, 2}));
+  const VolumeId old_clone_id = clone_volume("old");
+  const VolumeId new_clone_id = clone_volume("");
+  ASSERT_OK(array.run_for(3s));
+  for (const auto& [address, expected] : std::to_array<std::pair<BlockAddress, history::WriteId>>(
+           {{{1, 1}, source_contents},
+            {{1, 2}, lost_contents},
+            {{clone_id, 0}, lost_contents},
+            {{clone_id, 1}, lost_contents},
+            {{clone_id, 2}, clone_contents},
+            {{old_clone_id, 1}, lost_contents},
+            {{new_clone_id, 1}, source_contents}})) {
+    EXPECT_EQ(array.read_block(address).value(), expected)
+        << "volume_id=" << address.volume_id << " block_index=" << address.block_index;
+  }
+}
+
 TEST_F(ThirdFailure, UnreadableSectorsBesideTwoAbandonedDrivesLoseOnlyTheirRows) {
   StorageFaults& storage_faults = array.get_enclosure().get_storage_faults();
   storage_faults.unreadable_extent = to_extent(get_store().partitions(0).regions(0));

@@ -26,12 +26,14 @@ class BlockResolver {
   // Returns whether every block has a record of the version itself, which nothing overrides.
   bool is_complete() const { return open_count_ == 0; }
 
-  // `entry` is in the interval.
-  void add(const MapEntry& entry) {
-    if (inherits_from(entry.version_id)) {
+  // `entry` is in the interval. Returns whether its version is an ancestor, or the version itself.
+  bool add(const MapEntry& entry) {
+    const bool is_inherited = inherits_from(entry.version_id);
+    if (is_inherited) {
       set_result(entry.position, {entry.is_tombstone() ? BlockState::unmapped : BlockState::mapped,
                                   entry.version_id, entry.get_value()});
     }
+    return is_inherited;
   }
 
   void add(const MapRange& range) {

@@ -104,10 +104,18 @@ class MapLookups::Search {
   }
 
   void visit_records(const MapPage& page) {
-    for (size_t index = page.find_entry(interval_.first);
-         index < page.header.entry_count && page.get_entry_position(index) <= interval_.last;
-         ++index) {
-      resolver_.add(page.get_entry(index));
+    const size_t entry_count = page.header.entry_count;
+    for (size_t first = page.find_entry(interval_.first), end = 0;
+         first < entry_count && page.get_entry_position(first) <= interval_.last; first = end) {
+      // A block can have an entry for each snapshot. The last that is inherited decides.
+      const MapPosition position = page.get_entry_position(first);
+      end = first + 1 < entry_count && page.get_entry_position(first + 1) == position
+                ? page.find_entry(position + 1)
+                : first + 1;
+      size_t index = end;
+      while (index > first && !resolver_.add(page.get_entry(index - 1))) {
+        --index;
+      }
     }
     for (size_t index = 0; index < page.header.range_count && !resolver_.is_complete(); ++index) {
       resolver_.add(page.get_range(index));

@@ -36,7 +36,7 @@ DestageSource::DestageSource(const BlockServices& services, const PartitionCatal
       marker_(marker),
       adopt_page_(std::move(callbacks.adopt_page)),
       on_checkpoint_(std::move(callbacks.on_checkpoint)),
-      merger_(services, volume, std::move(callbacks.on_merge_read)),
+      merger_(services, catalog, volume, std::move(callbacks.on_merge_read)),
       cursor_(log_, log_.get_checkpoint_lsn()),
       cursor_lsn_(log_.get_checkpoint_lsn()),
       inserted_lsn_(cursor_lsn_),

@@ -12,8 +12,26 @@ constexpr Duration merge_read_timeout = 1s;
 }  // namespace
 
 bool PageMerger::is_abandoned(const CachedRecord& record) const {
-  return record.data_state == DataState::unreadable && !record.has_journal_read_error &&
-         abandons_corrupt_records_;
+  return record.data_state == DataState::unreadable &&
+         ((!record.has_journal_read_error && abandons_corrupt_records_) || is_unneeded(record));
+}
+
+bool PageMerger::is_unneeded(const CachedRecord& record) const {
+  const VolumeLog& log = volume_.log;
+  for (const RecordDescriptor& barrier : log.get_barriers()) {
+    if (barrier.lsn < record.descriptor.lsn) {
+      continue;
+    }
+    if (catalog_.may_be_snapshot(log.get_volume_id(), barrier.get_frozen_version())) {
+      return false;
+    }
+    const auto latest_records = log.find_latest_records(record.descriptor.page_index,
+                                                        log.find_next_barrier_lsn(barrier.lsn));
+    if (std::ranges::count(latest_records, &record) == 0) {
+      return true;
+    }
+  }
+  return false;
 }
 
 const CachedRecord* PageMerger::copy_cached_sectors(uint64_t page_index, Lsn max_lsn,

@@ -8,6 +8,7 @@
 
 #include <list>
 
+#include "controller/store/destage/partition_catalog.h"
 #include "controller/store/reads/stored_volume.h"
 
 namespace dyad {
@@ -30,8 +31,9 @@ class PageMerger {
   };
 
   // `on_read` runs after a stored page has been read.
-  PageMerger(const BlockServices& services, StoredVolume& volume, Callback<void()> on_read)
-      : services_(services), volume_(volume), on_read_(std::move(on_read)) {}
+  PageMerger(const BlockServices& services, const PartitionCatalog& catalog, StoredVolume& volume,
+             Callback<void()> on_read)
+      : services_(services), catalog_(catalog), volume_(volume), on_read_(std::move(on_read)) {}
 
   // A corrupt record that no copy has repaired then becomes lost sectors.
   void set_abandons_corrupt_records(bool is_enabled) { abandons_corrupt_records_ = is_enabled; }
@@ -58,10 +60,13 @@ class PageMerger {
  private:
   using MergeIterator = std::list<Merge>::iterator;
 
+  // Returns whether later records replace it before the barrier of any snapshot.
+  bool is_unneeded(const CachedRecord& record) const;
   void start_read(MergeIterator merge);
   Task<> read_stored_sectors(MergeIterator merge);
 
   const BlockServices& services_;
+  const PartitionCatalog& catalog_;
   StoredVolume& volume_;
   Callback<void()> on_read_;
   bool abandons_corrupt_records_ = false;

@@ -171,22 +171,18 @@ bool PartitionCatalog::is_reserved_version(const AppliedVolume& volume,
 }
 
 VersionId PartitionCatalog::find_last_retained_version(VolumeId volume_id) const {
+  const auto retained = last_retained_ids_.find(volume_id);
+  return retained != last_retained_ids_.end() ? retained->second : 0;
+}
+
+bool PartitionCatalog::may_be_snapshot(VolumeId volume_id, VersionId version_id) const {
   const VolumeVersions* volume = find_assigned_volume(volume_id);
-  if (volume == nullptr || !retained_versions_ || awaits_branch(volume_id)) {
-    return 0;
-  }
-  const VersionId applied_id = get_applied_version(volume_id);
-  VersionId last_id = 0;
-  for (const VersionChain& chain : families_.at(volume->family_id).tree.get_chains()) {
-    if (chain.volume_id == volume_id && chain.versions.last_id >= applied_id) {
-      const auto end = std::ranges::upper_bound(
-          *retained_versions_, FamilyVersion{chain.family_id, chain.versions.last_id});
-      const FamilyVersion first{chain.family_id, std::max(chain.versions.first_id, applied_id)};
-      last_id =
-          end != retained_versions_->begin() && end[-1] >= first ? end[-1].version_id : last_id;
-    }
-  }
-  return last_id;
+  return volume == nullptr || !context_.assignment.versions.retained_versions ||
+         std::ranges::binary_search(retained_versions_.value(),
+                                    FamilyVersion{volume->family_id, version_id}) ||
+         std::ranges::any_of(kept_versions_, [&](const KeptVersion& kept) {
+           return kept.volume_id == volume_id && kept.version_id == version_id;
+         });
 }
 
 StatusOr<std::optional<VersionId>> PartitionCatalog::reserve_version(VolumeId volume_id,
@@ -363,12 +359,12 @@ void PartitionCatalog::update_versions() {
             (kept.has_epoch_ended || kept.attempt_id <= volume->settled_attempt_id));
   });
 
+  last_retained_ids_.clear();
   for (auto& [family_id, family] : families_) {
-    family.readable_ids.clear();
-    family.open_versions.clear();
+    find_open_versions(family);
   }
   for (const VolumeVersions& volume : versions.volumes) {
-    add_readable_versions(volume);
+    families_.at(volume.family_id).readable_ids.push_back(get_applied_version(volume.volume_id));
   }
   for (const KeptVersion& kept : kept_versions_) {
     families_.at(find_assigned_volume(kept.volume_id)->family_id)
@@ -385,24 +381,33 @@ void PartitionCatalog::update_versions() {
   on_change();
 }
 
-void PartitionCatalog::add_readable_versions(const VolumeVersions& volume) {
-  Family& family = families_.at(volume.family_id);
-  family.readable_ids.push_back(get_applied_version(volume.volume_id));
-  const auto applied = volumes_.find(volume.volume_id);
-  const VersionId first_open_id =
-      applied != volumes_.end() ? applied->second.version_id : first_version_id;
+void PartitionCatalog::find_open_versions(Family& family) {
+  family.readable_ids.clear();
+  family.open_versions.clear();
   for (const VersionChain& chain : family.tree.get_chains()) {
-    if (chain.volume_id == volume.volume_id && chain.versions.last_id >= first_open_id) {
-      family.open_versions.push_back(
-          {std::max(chain.versions.first_id, first_open_id), chain.versions.last_id});
-      family.readable_ids.push_back(first_open_id);
+    const auto applied = volumes_.find(chain.volume_id);
+    const VersionId applied_id =
+        applied != volumes_.end() ? applied->second.version_id : first_version_id;
+    if (find_assigned_volume(chain.volume_id) == nullptr || chain.versions.last_id < applied_id) {
+      continue;
+    }
+    const VersionInterval open{std::max(chain.versions.first_id, applied_id),
+                               chain.versions.last_id};
+    family.open_versions.push_back(open);
+    family.readable_ids.push_back(applied_id);
+    if (retained_versions_ && !awaits_branch(chain.volume_id)) {
+      const auto end = std::ranges::upper_bound(*retained_versions_,
+                                                FamilyVersion{chain.family_id, open.last_id});
+      if (end != retained_versions_->begin() &&
+          end[-1] >= FamilyVersion{chain.family_id, open.first_id}) {
+        last_retained_ids_[chain.volume_id] = end[-1].version_id;
+      }
     }
   }
 }
 
 void PartitionCatalog::count_deleted_versions(FamilyId family_id, Family& family) const {
   std::vector<VersionId>& readable_ids = family.readable_ids;
-  std::ranges::sort(family.open_versions, {}, &VersionInterval::first_id);
   family.deleted_count = 0;
   if (!retained_versions_ || readable_ids.empty()) {
     readable_ids.clear();

@@ -53,6 +53,8 @@ class PartitionCatalog final : public VersionCatalog {
 
   // Returns the highest of the volume's open versions that is retained, or 0.
   VersionId find_last_retained_version(VolumeId volume_id) const;
+  // Returns whether the volume's frozen version is published, or may yet be.
+  bool may_be_snapshot(VolumeId volume_id, VersionId version_id) const;
   // Returns a version for a barrier, above `used_id`, or nullopt until a root has it.
   StatusOr<std::optional<VersionId>> reserve_version(VolumeId volume_id, VersionId used_id);
   // `version_id` is open. It stays readable until the attempt is settled, or one of the next calls.
@@ -101,7 +103,7 @@ class PartitionCatalog final : public VersionCatalog {
   void publish_section();
   // Derives everything else from the trees, the volumes and the assignment.
   void update_versions();
-  void add_readable_versions(const VolumeVersions& volume);
+  void find_open_versions(Family& family);
   void count_deleted_versions(FamilyId family_id, Family& family) const;
   void find_dead_versions();
 
@@ -113,6 +115,7 @@ class PartitionCatalog final : public VersionCatalog {
   VersionId lost_version_id_ = 0;
   std::optional<std::vector<FamilyVersion>> retained_versions_;  // The last that were known.
   std::vector<KeptVersion> kept_versions_;
+  std::map<VolumeId, VersionId> last_retained_ids_;
   DeadVersions dead_versions_;
   std::vector<VolumeId> uncommitted_volume_ids_;  // No committed root has their chains.
   TaskGroup tasks_{context_.condition};

@@ -40,11 +40,11 @@ struct BootedCache {
     (descriptor.volume_id == 1 ? log : other_log)->insert(descriptor, view_bytes(data));
   }
 
-  Contents read_contents() {
+  Contents read_contents(Lsn max_lsn = UINT64_MAX) {
     Contents contents;
     std::array<std::byte, page_bytes> page;
     for (uint64_t page_index = 0; page_index < page_count; ++page_index) {
-      const PageLookup lookup = log->read_sectors(page_index * page_bytes, page);
+      const PageLookup lookup = log->read_sectors(page_index * page_bytes, page, max_lsn);
       EXPECT_EQ(lookup.data_state, DataState::present);
       for (uint32_t sector = 0; sector < sectors_per_page; ++sector) {
         const bool is_cached = (lookup.uncached_sectors >> sector & 1) == 0;
@@ -99,6 +99,9 @@ std::vector<RecordDescriptor> generate_log(std::mt19937& random, Lsn last_lsn) {
 Contents replay_log(std::span<const RecordDescriptor> descriptors) {
   Contents contents(sector_count, uncached);
   for (const RecordDescriptor& descriptor : descriptors) {
+    if (descriptor.is_barrier()) {
+      continue;
+    }
     const bool is_data = descriptor.kind == RecordKind::data;
     std::fill_n(&contents[descriptor.get_volume_offset() / sector_bytes],
                 is_data ? descriptor.sector_count : descriptor.argument * sectors_per_page,
@@ -138,6 +141,67 @@ TEST(VolumeLog, ReadsAndRecoversTheSameContentsAtEveryStepOfACleanup) {
       ASSERT_EQ(booted.read_contents(), expected) << "seed " << seed;
       ASSERT_EQ(BootedCache(booted.medium.memory).read_contents(), expected) << "seed " << seed;
     }
+  }
+}
+
+// Every sixth record or so is a barrier.
+std::vector<RecordDescriptor> generate_log_with_barriers(std::mt19937& random, Lsn last_lsn) {
+  std::vector<RecordDescriptor> descriptors = generate_log(random, last_lsn);
+  for (RecordDescriptor& descriptor : descriptors) {
+    if (random() % 6 == 0) {
+      descriptor = make_write(descriptor.lsn, descriptor.lsn, 0, 0);
+      descriptor.kind = RecordKind::barrier;
+      descriptor.argument = descriptor.lsn + 1;
+      descriptor.update_checksum();
+    }
+  }
+  return descriptors;
+}
+
+void expect_contents_at_barriers(BootedCache& booted, std::span<const RecordDescriptor> log) {
+  for (const RecordDescriptor& descriptor : log) {
+    if (descriptor.is_barrier() || &descriptor == &log.back()) {
+      ASSERT_EQ(booted.read_contents(descriptor.lsn), replay_log(log.first(descriptor.lsn)))
+          << "lsn=" << descriptor.lsn;
+    }
+  }
+}
+
+TEST(VolumeLog, KeepsTheContentsAtEachBarrierThroughCleanupsAndBoots) {
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const auto descriptors = generate_log_with_barriers(random, 70);
+    BootedCache booted;
+    for (const RecordDescriptor& descriptor : descriptors) {
+      booted.cache->cleanup.start_slice(random() % 4);
+      booted.insert_record(descriptor);
+      booted.log->commit_through(descriptor.lsn);
+    }
+    booted.cache->cleanup.start_slice(SIZE_MAX);
+    EXPECT_LT(booted.log->get_record_count(), descriptors.size());
+    expect_contents_at_barriers(booted, descriptors);
+    BootedCache rebooted(booted.medium.memory);
+    expect_contents_at_barriers(rebooted, descriptors);
+  }
+}
+
+TEST(VolumeLog, KeepsTheContentsAtEachBarrierThroughABackfillThatBeginsWithThem) {
+  for (uint32_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const auto descriptors = generate_log_with_barriers(random, 70);
+    std::vector<RecordDescriptor> backlog = descriptors;
+    std::ranges::shuffle(backlog, random);
+    std::ranges::partition(backlog, &RecordDescriptor::is_barrier);
+    BootedCache booted;
+    booted.log->begin_backfill();
+    booted.log->commit_through(descriptors.size());
+    for (const RecordDescriptor& descriptor : backlog) {
+      booted.cache->cleanup.start_slice(random() % 8);
+      booted.insert_record(descriptor);
+    }
+    expect_contents_at_barriers(booted, descriptors);
   }
 }
 
