@@ -295,14 +295,24 @@ class SeedRun {
     return workload_.read_all_volumes();
   }
 
-  // Returns at a random step of the command.
+  // Returns at a random step of the command. A slow control thread separates a group's barriers by
+  // more than a write takes.
   Status start_snapshot_command() {
     if (!snapshots_ || random_.draw_percent(40)) {
       return {};
     }
-    workload_.start_burst(20);
+    ControllerNode& controller = array_.get_controller(random_.choose_element(all_slots));
+    const bool is_slowed = controller.is_healthy() && random_.draw_percent(40);
+    if (is_slowed) {
+      controller.get_process()->get_reactor(0).set_slowdown(random_.draw_duration(1ms, 8ms));
+    }
+    workload_.start_burst(is_slowed ? 40 : 20);
     snapshots_->start_random_command();
-    return array_.run_for(random_.draw_duration(4us, 20ms));
+    RETURN_IF_ERROR(array_.run_for(random_.draw_duration(is_slowed ? 10ms : 4us, 20ms)));
+    if (is_slowed && controller.get_process() != nullptr) {
+      controller.get_process()->get_reactor(0).set_slowdown({});
+    }
+    return {};
   }
 
   // Returns shortly after a random step of the recovery, under load. Every step of a takeover,

@@ -38,8 +38,8 @@ struct BarrierScenario : SlowDestageScenario {
 TEST(Barrier, WaitsForNoDestageInAFullCache) {
   BarrierScenario scenario(BarrierScenario::make_store_options(1, 4 * mib));
   SimulatedArray& array = scenario.array;
-  RequestLoop first_writes(array, 0, {OperationType::write, 1}, 4);
-  RequestLoop second_writes(array, 1, {OperationType::write, 2}, 4);
+  RequestLoop first_writes(array, 0, {OperationType::write, 1}, 16);
+  RequestLoop second_writes(array, 1, {OperationType::write, 2}, 16);
   ASSERT_OK(array.wait_for_message("waits for cache space"));
   for (int count = 0; count < 10; ++count) {
     ASSERT_OK(array.run_for(37ms));
@@ -53,11 +53,12 @@ TEST(Barrier, WaitsForNoDestageInAFullCache) {
   EXPECT_OK(scenario.verify_snapshots());
 }
 
-// A host writes the volumes in turn, and waits for each acknowledgement.
+// A host writes the volumes in turn, and waits for each acknowledgement. Controller b gets its
+// barriers several writes later than a.
 TEST(Barrier, KeepsTheOrderOfWritesToVolumesOfBothControllers) {
   BarrierScenario scenario(BarrierScenario::make_store_options(1, 0));
   SimulatedArray& array = scenario.array;
-  array.impair_link(Link::mirror, {.delay = 2ms}, {.delay = 2ms});
+  scenario.b.get_process()->get_reactor(0).set_slowdown(3ms);
   bool is_writing = true;
   std::function<void(uint64_t)> write_block = [&](uint64_t index) {
     array.get_hosts().front().submit_io(

@@ -38,10 +38,13 @@ void FrameAllocator::draw_from_mirror_reserve() {
   --mirror_reserve_;
 }
 
-void FrameAllocator::replenish_mirror_reserve() {
+void FrameAllocator::replenish_mirror_reserve(bool may_append_barriers) {
   const size_t deficit = budget_.mirror_window_frame_count - mirror_reserve_;
-  ensure_available(local_share_ + deficit);
-  const size_t freed_count = get_available_count() - std::min(local_share_, get_available_count());
+  const size_t barrier_count = may_append_barriers ? budget_.get_barrier_frame_count() : 0;
+  const size_t kept_count =
+      std::clamp(local_share_, barrier_count, budget_.write_frame_count + barrier_count);
+  ensure_available(kept_count + deficit);
+  const size_t freed_count = subtract_saturating(get_available_count(), kept_count);
   mirror_reserve_ += std::min(deficit, is_exhausted_ ? (freed_count + 1) / 2 : freed_count);
 }
 
@@ -75,7 +78,7 @@ void FrameAllocator::set_exhausted(bool is_exhausted) {
     collect_unused_donations();  // A donation can race with the end of the replay's wait.
   }
   is_exhausted_ = is_exhausted;
-  local_share_ = is_exhausted ? std::min(get_available_count(), budget_.write_frame_count) : 0;
+  local_share_ = is_exhausted ? get_available_count() : 0;
   DEBUG_ONLY(check_invariants());
 }
 

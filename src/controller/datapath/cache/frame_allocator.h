@@ -16,6 +16,9 @@ struct FrameBudget {
 
   constexpr size_t get_floor() const { return write_frame_count + mirror_window_frame_count; }
 
+  // Writes leave this many frames and credits to the barriers of snapshots.
+  constexpr size_t get_barrier_frame_count() const { return write_frame_count / 4 + 1; }
+
   // Each shard can hold almost a batch above its floor. That must total less than the mirror
   // window, which a journal replay draws on, or records that fit one controller might not fit the
   // other.
@@ -35,6 +38,7 @@ class FrameAllocator {
  public:
   FrameAllocator(FramePool& pool, FrameBudget budget) : pool_(pool), budget_(budget) {}
 
+  const FrameBudget& get_budget() const { return budget_; }
   // Returns whether `frame_count` frames outside the mirror reserve can be allocated now.
   bool ensure_available(size_t frame_count);
   // Returns how many of them the shard holds without the pool.
@@ -51,7 +55,8 @@ class FrameAllocator {
   // Makes one frame of the mirror reserve available.
   void draw_from_mirror_reserve();
   // While local writes wait for space, they keep half of the frames freed since the last call.
-  void replenish_mirror_reserve();
+  // With `may_append_barriers`, it also leaves the barriers' frames.
+  void replenish_mirror_reserve(bool may_append_barriers = false);
 
   // Call it after a checkpoint has released a frame. It gives every second one to a waiting replay,
   // as long as the shard's free frames and its `stored_record_count` cover its floor.

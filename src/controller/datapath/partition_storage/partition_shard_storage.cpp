@@ -184,6 +184,11 @@ JournalPressure PartitionShardStorage::get_journal_pressure() const {
   return pressure;
 }
 
+bool PartitionShardStorage::serves_volumes() const {
+  return std::ranges::any_of(
+      partitions_, [](const auto& partition) { return partition->store.serves_volumes(); });
+}
+
 bool PartitionShardStorage::is_journal_full() const {
   return std::ranges::any_of(
       partitions_, [](const auto& partition) { return partition->store.get_journal().is_full(); });

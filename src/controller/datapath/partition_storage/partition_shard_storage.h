@@ -34,6 +34,7 @@ class PartitionShardStorage final : public ShardStorage {
 
   // Call it before the volumes' assignments, in the same callback.
   void assign_partitions(std::vector<PartitionAssignment> assignments);
+  bool serves_volumes() const;
   void add_to_report(ShardReport& report);
   void find_lost_ranges(LostRangeQuery query);
   // Returns compute_drive_cost of all commands so far.

@@ -359,7 +359,7 @@ void Shard::poll_active_volumes() {
   }
 
   FrameAllocator& frames = context_.cache.frames;
-  frames.replenish_mirror_reserve();
+  frames.replenish_mirror_reserve(partition_storage_.serves_volumes());
   const RequestScheduler::Outcome outcome = scheduler_.run_round(polled_volumes_);
   frames.set_exhausted(outcome.needs_cache_space);
   has_journal_backlog_ = outcome.has_journal_backlog;

@@ -251,7 +251,7 @@ Admission VolumeOwner::append_slice(IoRequest& request, const WriteGrant& grant,
   if (!has_log_space(request, record_count)) {
     return journal_->is_active() ? Admission::needs_journal_space : Admission::blocked;
   }
-  if (!grant.may_use_cache || !reserve_cache_space(record_count)) {
+  if (!grant.may_use_cache || !reserve_cache_space(record_count + count_barrier_frames())) {
     shard_.conditions.report_condition(ConditionLog::cache_full, request.volume_id, now);
     return Admission::needs_cache_space;
   }
@@ -471,6 +471,14 @@ double VolumeOwner::get_drive_headroom() const {
 bool VolumeOwner::reserve_cache_space(size_t record_count) {
   return shard_.cache.frames.ensure_available(record_count) &&
          (!is_partner_required() || shard_.link->get_credit_count() >= record_count);
+}
+
+// So a snapshot in a full cache waits for no destage (rule S11). A volume without records leaves
+// none, since the destage that it would wait for is another volume's.
+size_t VolumeOwner::count_barrier_frames() const {
+  return barrier_gate_ && log_.get_record_count() > 0
+             ? shard_.cache.frames.get_budget().get_barrier_frame_count()
+             : 0;
 }
 
 // A barrier passes the budgets of writes, so it needs only one free frame.

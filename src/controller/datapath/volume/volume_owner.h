@@ -111,6 +111,8 @@ class VolumeOwner {
   bool overlaps_stall_cause(const DestageHealth& health, uint64_t offset_bytes,
                             uint64_t length_bytes) const;
   bool reserve_cache_space(size_t record_count);
+  // Returns how many free frames a write must leave.
+  size_t count_barrier_frames() const;
   bool can_append_barrier();
   bool can_rewrite_record();
   void rewrite_unjournaled_records();

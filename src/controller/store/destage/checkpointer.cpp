@@ -7,12 +7,15 @@ namespace {
 
 // The merges for pruning take at most a tenth of the time.
 constexpr int pruning_pause_factor = 9;
+// Each sweep costs a checkpoint, and rewrites its family's leaves in every run that it passes.
+constexpr Duration min_sweep_request_interval = 500ms;
 
 }  // namespace
 
 void Checkpointer::open() {
   check_deletions();
   tasks_.spawn(run_checkpoints());
+  tasks_.spawn(request_sweeps());
   tasks_.spawn(prune_versions());
 }
 
@@ -34,12 +37,13 @@ bool Checkpointer::is_deleted(FamilyId family_id) const {
 }
 
 void Checkpointer::check_deletions() {
-  if (std::ranges::any_of(
-          catalog_.get_volumes(),
-          [this](const auto& entry) { return is_deleted(entry.second.family_id); }) ||
-      !catalog_.list_unswept_families().empty()) {
+  if (std::ranges::any_of(catalog_.get_volumes(), [this](const auto& entry) {
+        return is_deleted(entry.second.family_id);
+      })) {
     request_checkpoint();
   }
+  has_unswept_versions_ = !catalog_.list_unswept_families().empty();
+  services_.context.condition.notify();
 }
 
 void Checkpointer::note_insertion(const DestageBatch& batch) {
@@ -94,7 +98,9 @@ Task<> Checkpointer::publish_checkpoint(std::vector<AppliedVolume> flushed_volum
       services_.map.drop_family(volume.family_id);
     }
   }
-  const PartitionCatalog::DeletionCounts sweeps = catalog_.list_unswept_families();
+  const PartitionCatalog::DeletionCounts sweeps = std::exchange(is_sweep_due_, false)
+                                                      ? catalog_.list_unswept_families()
+                                                      : PartitionCatalog::DeletionCounts();
   for (const auto& [family_id, deleted_count] : sweeps) {
     services_.map.request_sweep(family_id);
   }
@@ -114,6 +120,18 @@ Task<> Checkpointer::publish_checkpoint(std::vector<AppliedVolume> flushed_volum
   }
   catalog_.publish_checkpoint(flushed_volumes, std::vector(dropped_ids.begin(), dropped_ids.end()),
                               sweeps);
+  has_unswept_versions_ = !catalog_.list_unswept_families().empty();
+}
+
+Task<> Checkpointer::request_sweeps() {
+  Condition& condition = services_.context.condition;
+  for (;;) {
+    co_await condition.wait_until([this] { return has_unswept_versions_; });
+    is_sweep_due_ = true;
+    request_checkpoint();
+    co_await condition.wait_until([this] { return !is_sweep_due_; });
+    co_await condition.sleep_for(min_sweep_request_interval);
+  }
 }
 
 // A dead version gets no new record, so none is left once a sweep has reached the base.

@@ -39,7 +39,9 @@ class Checkpointer {
   Task<> commit_import(AppliedVolume volume);
 
   bool is_running() const { return is_running_; }
-  bool is_idle() const { return !has_insertions_ && !is_requested_ && !is_running_; }
+  bool is_idle() const {
+    return !has_insertions_ && !has_unswept_versions_ && !is_requested_ && !is_running_;
+  }
   uint64_t get_checkpoint_count() const { return checkpoint_count_; }
   uint64_t get_dropped_family_count() const { return dropped_family_count_; }
 
@@ -47,6 +49,7 @@ class Checkpointer {
   bool is_deleted(FamilyId family_id) const;
   Task<> run_checkpoints();
   Task<> publish_checkpoint(std::vector<AppliedVolume> flushed_volumes);
+  Task<> request_sweeps();
   Task<> prune_versions();
 
   const BlockServices& services_;
@@ -60,6 +63,8 @@ class Checkpointer {
   bool has_insertions_ = false;
   uint64_t inserted_record_count_ = 0;
   TimePoint last_start_time_ = TimePoint::min();
+  bool has_unswept_versions_ = false;
+  bool is_sweep_due_ = false;  // For the next checkpoint.
   bool is_requested_ = false;
   bool is_running_ = false;
   uint64_t checkpoint_count_ = 0;

@@ -59,6 +59,7 @@ class PartitionStore {
   // Call it regularly: it is also how the partition asks for regions, and returns them.
   PartitionProgress get_progress();
   bool is_open() const { return is_open_; }
+  bool serves_volumes() const { return !stores_.empty(); }
   bool is_waiting_for(WaitCause cause) const {
     return context_.is_waiting_for(cause) || reads_.awaits_retry(cause);
   }
