@@ -36,6 +36,7 @@ void SwitchGate::update_state(bool is_due, bool is_idle, TimePoint now) {
 void SwitchGate::begin_round(TimePoint now) {
   start_time_ = now;
   round_end_lsn_ = log_.get_last_lsn();
+  round_backlog_ = round_end_lsn_ - log_.get_checkpoint_lsn();
 }
 
 void SwitchGate::continue_round(TimePoint now) {
@@ -51,8 +52,11 @@ void SwitchGate::continue_round(TimePoint now) {
     return;
   }
   const Duration duration = now - start_time_;
-  const bool is_shrinking = duration < std::exchange(last_round_duration_, duration) / 10 * 9;
+  // The first slowed round still has the whole backlog, so only its end shows the effect.
+  const Lsn start_backlog = round_backlog_;
   begin_round(now);
+  const bool is_shrinking = duration < std::exchange(last_round_duration_, duration) / 10 * 9 ||
+                            (is_slowed && round_backlog_ < start_backlog / 10 * 9);
   if (duration > short_round_duration && is_shrinking) {
     return;
   }

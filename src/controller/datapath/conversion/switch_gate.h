@@ -42,6 +42,7 @@ class SwitchGate {
   State state_ = State::open;
   TimePoint start_time_;  // Of the round, or of the hold.
   TimePoint retry_time_ = TimePoint::min();
+  Lsn round_backlog_ = 0;  // The LSNs above the checkpoint when the round began.
   Lsn round_end_lsn_ = 0;
   Duration last_round_duration_ = Duration::max();
   Lsn write_limit_lsn_ = UINT64_MAX;
