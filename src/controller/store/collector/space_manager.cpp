@@ -152,11 +152,12 @@ bool SpaceManager::is_exhausted() const {
                                  plan_.headroom_page_count >= plan_.min_headroom_page_count);
 }
 
-// Space can come from a discard or a deletion that awaits destage, from the collector, from the
-// pool, from another partition, and from drives that return.
+// Space can come from a discard or a deletion that awaits destage, from the journal, from the
+// collector, from the pool, from another partition, and from drives that return.
 bool SpaceManager::expects_space() const {
   const PartitionAssignment& assignment = context_.assignment;
-  return !parts_.destager.is_idle() || !is_exhausted() || assignment.may_grow ||
+  return !parts_.destager.is_idle() || parts_.journal.may_release_segments() || !is_exhausted() ||
+         assignment.may_grow ||
          (assignment.may_get_returned_regions &&
           plan_time_ - region_wait_start_time_ < region_transfer_timeout) ||
          table_.get_usage().segment_bytes == 0;

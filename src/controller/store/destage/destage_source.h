@@ -82,6 +82,7 @@ class DestageSource {
   void note_durable_root();
   // Also repeats a write that has failed.
   void write_marker();
+  bool is_writing_marker() const { return is_writing_marker_; }
 
   void check_invariants() const;
 

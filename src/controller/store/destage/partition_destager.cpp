@@ -95,7 +95,8 @@ void PartitionDestager::remove_source(DestageSource& source) {
 bool PartitionDestager::is_idle() const {
   return open_batch_ == nullptr && closed_batches_.empty() && checkpointer_.is_idle() &&
          std::ranges::all_of(sources_, [](const DestageSource* source) {
-           return source->is_gathered() || source->get_health().is_stalled;
+           return (source->is_gathered() || source->get_health().is_stalled) &&
+                  !source->is_writing_marker();
          });
 }
 

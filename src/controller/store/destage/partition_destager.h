@@ -62,7 +62,7 @@ class PartitionDestager final : public Destager {
   // Returns whether failed drives, damaged metadata or a lack of space stop all volumes.
   bool is_stalled() const { return is_stalled_; }
   // Returns whether a durable root has every deletion, and every committed record that is not
-  // stalled.
+  // stalled, and no marker is about to free journal segments.
   bool is_idle() const;
   // Returns whether records have a single copy, or keep the journal too long.
   bool has_urgent_records() const {

@@ -56,6 +56,8 @@ Callback<std::optional<BlockPointer>(const RecordDescriptor&)> JournalStream::cr
 
 void JournalStream::note_checkpoint() { parts_->reclaimer.request_sweep(); }
 
+bool JournalStream::may_release_segments() const { return parts_->reclaimer.is_sweep_pending(); }
+
 Task<uint32_t> JournalStream::renew_segments(Duration timeout) {
   journal_stream::SegmentList& segments = parts_->segments;
   Condition& condition = segments.context.condition;

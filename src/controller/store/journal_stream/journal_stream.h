@@ -54,6 +54,8 @@ class JournalStream {
   // Call it when may_replay has turned false for some records, as after a checkpoint or a deletion.
   // Their segments are otherwise released up to 100 ms later.
   void note_checkpoint();
+  // Returns whether it has yet to look for dead segments, since it opened or since that call.
+  bool may_release_segments() const;
 
   // Has the present records destaged or copied forward, which leaves their latent faults behind.
   // Returns how many of their segments remain after `timeout`.

@@ -104,7 +104,9 @@ Task<> SegmentReclaimer::sweep_repeatedly() {
     is_sweep_due_ = false;
     close_degraded_segments();
     closed_count = segments_.get_closed_count();
+    is_measuring_ = true;
     Usage usage = co_await measure_usage();
+    is_measuring_ = false;
     release_dead_segments(usage);
     if (!usage.segments.empty()) {
       sweep_timer_->start(sweep_interval);

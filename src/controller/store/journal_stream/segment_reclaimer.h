@@ -16,6 +16,7 @@ class SegmentReclaimer {
                    GroupReader& reader, const IndexLoader& loader, ReplayTest may_replay);
 
   void request_sweep();
+  bool is_sweep_pending() const { return is_sweep_due_ || is_measuring_; }
   void set_growth_limit(uint64_t segment_count) { growth_limit_ = segment_count; }
   void set_destage_busy(bool is_busy) { is_destage_busy_ = is_busy; }
 
@@ -78,6 +79,7 @@ class SegmentReclaimer {
   mutable std::pair<uint32_t, uint64_t> used_segment_count_{};
   bool is_destage_busy_ = false;
   bool is_sweep_due_ = true;
+  bool is_measuring_ = false;
   const std::unique_ptr<Timer> sweep_timer_;
   TaskGroup copies_;
   TaskGroup tasks_;
