@@ -76,6 +76,7 @@ Why a part has its design, and which alternatives were rejected.
 - [One scheduler replaces the admission policy](decisions/scheduler.md)
 - [Encrypting secrets on the drives, and retiring a machine](decisions/sealed-secrets.md)
 - [Shutdown, and recovery with data loss](decisions/shutdown-and-recovery.md)
+- [Snapshot barriers and the version catalog](decisions/snapshot-barriers.md)
 - [A snapshot is one transaction after its barriers, and a deleted volume stays a volume](decisions/snapshot-control-plane.md)
 - [Space by version, and one rule for a full pool](decisions/space-accounting.md)
 - [The store's interfaces, and its stripes](decisions/store-interfaces-and-stripes.md)

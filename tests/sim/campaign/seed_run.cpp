@@ -188,7 +188,10 @@ class SeedRun {
     }
     if (has_store() && has_snapshots(array.get_options())) {
       snapshots_.emplace(array, workload_);
-      snapshots_->start_background_commands(random_.choose_value<Duration>({30ms, 300ms, 1s}));
+      // At 60 snapshots a second the cache absorbs no overwrite, which capped drives depend on.
+      const bool has_capped_drives = array.get_options().enclosure.write_bytes_per_second != 0;
+      snapshots_->start_background_commands(
+          random_.choose_value<Duration>({has_capped_drives ? 300ms : 30ms, 300ms, 1s}));
     }
     if (has_store() && array.get_options().store.geometry->parity_count > 0) {
       const uint32_t faulty_drive_count = random_.draw_between(1, max_parity_count);
