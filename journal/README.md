@@ -15,6 +15,7 @@ Why a part has its design, and which alternatives were rejected.
 - [Adoption of journaled pages](decisions/adoption.md)
 - [Asynchronous drive I/O](decisions/asynchronous-enclosure.md)
 - [An audit log that a flood cannot flush](decisions/audit-log.md)
+- [Backups and copies are ordinary volume requests, and the client holds the stream](decisions/backup-streams.md)
 - [Moving work off a saturated core](decisions/balancing.md)
 - [Filling the cache of an aged pool](decisions/benchmark-profiles.md)
 - [The block map: runs of copy-on-write trees, merged by range](decisions/block-map.md)

@@ -9,6 +9,7 @@ import pytest
 from api_harness import send_request
 from conformance.iscsi.client import HOST_IQN, get_host_name, get_qemu_disk, log_in
 from lab_harness import DYAD, run_program, wait_until
+from manual_harness import read_code_blocks
 
 MIB = 1 << 20
 OPTIONS = {"drive_size": "512MiB", "block_size": 512, "host_iqn": HOST_IQN, "volumes": 2}
@@ -128,6 +129,15 @@ def test_increments_carry_writes_discards_and_growth_to_another_array(source, ta
     assert read_volume(source, "vol1") == read_volume(target, "copy")
     source.run_command("volume", "clone", f"vol1@{result['undo_snapshot']}", "replaced")
     assert read_volume(source, "replaced")[: 8 * MIB] == bytes([9]) * 8 * MIB
+
+
+def test_the_manual_runs_as_written(source, target, tmp_path):
+    source.run_command("volume", "rename", "vol1", "data")
+    fill_volume(source, "data", MIB)
+    for block in read_code_blocks("backup", "Backup, export and import"):
+        source.run_script(block, {"OTHER": str(target.directory)}, cwd=tmp_path)
+    assert list(list_snapshots(target)) == ["monday", "tuesday", "wednesday"]
+    assert read_volume(target, "copy") == read_volume(source, "data")
 
 
 def test_increment_across_a_restore_undoes_the_abandoned_changes(source, target):

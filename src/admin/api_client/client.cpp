@@ -249,7 +249,7 @@ StatusOr<std::string> Client::exchange_data(const std::string& method, const std
       slot = next_slot;
       return std::move(reply->body);
     }
-    const Status error = reply.ok() ? decode_reply(*reply).status() : reply.status();
+    Status error = reply.ok() ? decode_reply(*reply).status() : reply.status();
     // A spare with old firmware has an untrusted certificate.
     const bool may_retry = !reply.ok() || is_transient(error) ||
                            (absl::IsUnauthenticated(error) && client.reload_token());

@@ -25,7 +25,11 @@ StatusOr<std::string> download_records(DataClient& client, const SnapshotSelecti
     }
     offset_bytes = end.offset_bytes;
     reply.resize(record_bytes);
-    records = records.empty() ? std::move(reply) : records + reply;
+    if (records.empty()) {
+      records = std::move(reply);
+    } else {
+      records += reply;
+    }
   }
   return records;
 }

@@ -1,12 +1,15 @@
 """Write protection, GET LBA STATUS, EXTENDED COPY and RESERVE, through both controllers."""
 
+import itertools
 import os
 import random
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from conformance.iscsi.client import (
+    ACCESS_STATE_CHANGED,
     GOOD,
     HOST_IQN,
     OTHER_HOST_IQN,
@@ -19,6 +22,7 @@ from lab_harness import wait_until
 
 WRITE_PROTECTED, MODE_PARAMETERS_CHANGED = 0x072700, 0x062A01
 INVALID_OPCODE, INVALID_PARAMETER, COPY_DEVICE_NOT_REACHABLE = 0x052000, 0x052600, 0x0A0D02
+THRESHOLD_REACHED, SPACE_ALLOCATION_FAILED = 0x063807, 0x072707
 RESERVE, RELEASE = b"\x16" + bytes(5), b"\x17" + bytes(5)
 BLOCK = bytes(range(256)) * 2
 
@@ -114,6 +118,31 @@ def test_copy_between_owners_keeps_data_and_holes(status):
     assert copy_blocks(session, devices, (0, 0, 16, 0, 15)) == INVALID_PARAMETER
 
 
+@pytest.mark.parametrize("source_lun", [0, 1])
+def test_copies_stay_exact_while_one_of_the_owners_crashes(lab, status, source_lun):
+    session = log_in(status, "b")
+    devices = [build_copy_device(session, lun) for lun in (source_lun, 1 - source_lun)]
+    data = os.urandom(4 << 20)
+    assert session.write_blocks(source_lun, 0, data) == GOOD
+
+    def crash_controller():
+        lab.wait_for_writes(20)
+        lab.inject_fault("kill", "a")
+        lab.wait_for_status(lambda status: status["volumes"][0]["owner"] == "b", "the takeover")
+
+    with ThreadPoolExecutor() as executor:
+        crash = executor.submit(crash_controller)
+        for first_block in itertools.cycle(range(4096)):
+            outcome = copy_blocks(session, devices, (0, 1, 4096, first_block, 0), lun=1)
+            assert outcome in (GOOD, ACCESS_STATE_CHANGED)
+            read = session.execute(1 - source_lun, make_block_cdb(0x88, 0, 4096), b"", 2 << 20)
+            if (outcome, read[0]) == (GOOD, GOOD):
+                assert read[1] == data[512 * first_block :][: 2 << 20]
+                if crash.done():
+                    break
+        crash.result()
+
+
 def test_copy_needs_the_mapping_and_the_reservation_of_both_volumes(lab, status):
     session, other_session = log_in(status, "b"), log_in(status, "a", OTHER_HOST_IQN)
     devices = [build_copy_device(session, lun) for lun in (0, 1)]
@@ -150,12 +179,51 @@ def test_reserve_survives_the_crash_of_the_owner(lab, status, reserving_slot):
     assert write_block(other_session) == GOOD
 
 
+def test_reserve_survives_the_planned_restart_of_its_controller(lab, status):
+    session, other_session = log_in(status, "a"), log_in(status, "b", OTHER_HOST_IQN)
+    assert session.execute(0, RESERVE)[0] == GOOD
+    lab.run_command("controller", "drain", "a", "--force")
+    lab.inject_fault("restart", "a")
+    lab.run_command("controller", "rejoin", "a")
+    lab.wait_until_balanced()
+    other_session.take_attentions(0)
+    assert other_session.execute(0, RESERVE)[0] == RESERVATION_CONFLICT
+
+
 def test_reserve_ends_when_its_host_loses_the_volume(lab, status):
     session, other_session = log_in(status, "b"), log_in(status, "a", OTHER_HOST_IQN)
     assert session.execute(0, RESERVE)[0] == GOOD
     assert other_session.execute(0, RESERVE)[0] == RESERVATION_CONFLICT
     lab.run_command("host", "unmap", get_host_name(status), "--all", "--force")
     wait_until(lambda: other_session.execute(0, RESERVE)[0] == GOOD, "the release")
+
+
+def read_pool_mib(session):
+    """Returns the available and the used space."""
+    page = session.read_data(0, struct.pack(">BxB4xHx", 0x4D, 0x4C, 64), 64)
+    return struct.unpack(">8xI8xI4x", page)
+
+
+def test_filling_pool_warns_once_and_then_refuses_only_writes(lab):
+    lab.create(volumes=1, block_size=512, host_iqn=HOST_IQN, drive_size="32MiB", cache_size="16MiB")
+    lab.run_command("pool", "set", "--overcommit", "on")
+    lab.run_command("volume", "resize", "vol1", "--size", "4GiB")
+    status = lab.wait_until_balanced()
+    session, idle_session = log_in(status, "a"), log_in(status, "b")
+    assert idle_session.read_data(0, bytes([0x12, 1, 0xB2, 0, 8, 0]), 8)[4:7] == b"\x0b\xe4\x02"
+    usable_mib = status["pool"]["usable_bytes"] >> 20
+    wait_until(lambda: usable_mib - 2 <= read_pool_mib(session)[0] <= usable_mib, "a space report")
+    assert idle_session.take_attentions(0) == []
+
+    data, written_mib, outcome = os.urandom(1 << 20), 0, GOOD
+    while outcome in (GOOD, THRESHOLD_REACHED):
+        outcome = session.write_blocks(0, 2048 * written_mib, data)
+        written_mib += outcome == GOOD
+    assert outcome == SPACE_ALLOCATION_FAILED and written_mib >= usable_mib
+    assert wait_until(lambda: idle_session.take_attentions(0), "the warning") == [THRESHOLD_REACHED]
+    wait_until(lambda: read_pool_mib(idle_session)[0] == 0, "no available space")
+    assert idle_session.read_blocks(0, 0, 2048) == data
+    assert idle_session.unmap_blocks(0, 0, 2048) == GOOD
 
 
 def test_level_3_refuses_what_release_1_3_cannot_store(lab):

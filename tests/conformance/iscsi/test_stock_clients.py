@@ -22,7 +22,7 @@ SKIPPED_TESTS = {
     "WriteSame16.ZeroBlocks",
 }
 
-# With 8 blocks in a physical block, it asks for block 9 and expects a first descriptor for block 16.
+# With 8 blocks in a physical block, it asks for block 9 and expects a descriptor for block 16.
 # SBC and QEMU require one that covers block 9. So it runs on a volume with 4 KiB blocks instead.
 UNALIGNED_TEST = "GetLBAStatus.UnmapSingle"
 

@@ -185,7 +185,7 @@ Status VolumeAccess::run_operations(std::vector<VolumeOperation> operations,
 
 StatusOr<std::shared_ptr<const RangeReport>> VolumeAccess::report_ranges(const VersionQuery& query,
                                                                          uint64_t offset_bytes) {
-  const auto report = std::make_shared<RangeReport>();
+  auto report = std::make_shared<RangeReport>();
   RETURN_IF_ERROR(run_operations({{IoOperation::report_ranges, offset_bytes, range_report_bytes,
                                    reinterpret_cast<std::byte*>(report.get())}},
                                  query, report));

@@ -83,7 +83,7 @@ TEST(BackupStream, RefusesEveryTruncationAndEveryChangedByte) {
   EXPECT_FALSE(is_accepted(stream + '\0'));
   for (size_t offset = 0; offset < stream.size(); ++offset) {
     std::string changed = stream;
-    changed[offset] ^= static_cast<char>(1 << offset % 8);
+    changed[offset] = static_cast<char>(changed[offset] ^ 1 << offset % 8);
     ASSERT_FALSE(is_accepted(changed)) << "offset=" << offset;
     ASSERT_FALSE(is_accepted(stream.substr(0, offset))) << "offset=" << offset;
   }

@@ -175,6 +175,20 @@ TEST_F(NvmeAdmin, ReportsResizedMappedAndUnmappedNamespaces) {
   EXPECT_EQ(load_struct<NamespaceList>(read_log(LogId::changed_namespaces)), (NamespaceList{1, 3}));
 }
 
+TEST_F(NvmeAdmin, ReportsThinAndWriteProtectedNamespaces) {
+  const auto identify = [this] {
+    return read_identify_data<IdentifyNamespace>(host_, IdentifyCns::namespace_data, 1);
+  };
+  EXPECT_EQ(std::tuple(identify().nsfeat, identify().nawupf, identify().nsattr),
+            std::tuple(0x10, 0, 0));
+  target_.catalog.volumes[0].is_thin = true;
+  target_.catalog.hosts[0].read_only_nsids = {1};
+  target_.apply_catalog();
+  EXPECT_EQ(host_.request_event(), Events{event_namespace_change});
+  EXPECT_EQ(std::tuple(identify().nsfeat, identify().nawupf, identify().nsattr),
+            std::tuple(0x13, 7, 1));
+}
+
 TEST_F(NvmeAdmin, RefusesASecondEventRequest) {
   host_.request_event();
   EXPECT_EQ(
