@@ -185,7 +185,7 @@ def service_controller(site):
 
 def rotate_credentials(site):
     for heading in ("Tokens", "Certificate", "Array secret"):
-        site.run_code_block("access", heading)
+        site.run_code_block("access", heading, index=-1)  # An import needs a CA's certificate.
     site.run_script("""
         ssh enclosure dyad node reset-token --output new.token
         scp enclosure:new.token ledger-01/token
