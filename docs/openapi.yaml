@@ -409,7 +409,7 @@ paths:
                   owner: {enum: [a, b], description: The other controller forwards its reads.}
         default: *error
   /v1/volumes/{volume}/export-data:
-    get:
+    post:
       summary: Read the records of a part of a snapshot, with at most 8 MiB of data
       parameters:
         - *exported_volume

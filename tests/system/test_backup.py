@@ -268,6 +268,6 @@ def test_only_an_administrator_reads_a_snapshot(source):
     token_path = source.directory / "automation.token"
     source.run_command("token", "create", "x", "--role", "provisioner", "--output", token_path)
     headers = {"Authorization": f"Bearer {token_path.read_text().strip()}"}
-    for action, expected_status in (("changes", 200), ("export-data", 403)):
+    for method, action, expected_status in (("GET", "changes", 200), ("POST", "export-data", 403)):
         path = f"/v1/volumes/vol1/{action}?snapshot=s1"
-        assert send_request(source, "b", "GET", path, headers=headers)[0] == expected_status
+        assert send_request(source, "b", method, path, headers=headers)[0] == expected_status

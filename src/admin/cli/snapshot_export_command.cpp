@@ -15,7 +15,7 @@ StatusOr<std::string> download_records(DataClient& client, const SnapshotSelecti
   while (offset_bytes < end_offset) {
     const std::string path =
         fmt::format("{}&end={}", selection.format_path("export-data", offset_bytes), end_offset);
-    ASSIGN_OR_RETURN(std::string reply, client.send_request("GET", path));
+    ASSIGN_OR_RETURN(std::string reply, client.send_request("POST", path));
     const size_t record_bytes = subtract_saturating(reply.size(), sizeof(backup::RecordHeader));
     Bytes tail = view_bytes(reply).subspan(record_bytes);
     ASSIGN_OR_RETURN(const backup::RecordHeader end, backup::take_record_header(tail));

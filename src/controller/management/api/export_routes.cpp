@@ -210,7 +210,11 @@ StatusOr<Response> handle_export_data(RequestContext& context, const std::string
 constexpr auto export_routes = std::to_array<Route>({
     {"GET", "/v1/volumes/*/changes", handle_list_changes},
     {"POST", "/v1/volumes/*/export", handle_begin_export},
-    {"GET", "/v1/volumes/*/export-data", nullptr, handle_export_data},
+    // Read-only tokens may use every GET route, and must not read data.
+    {.method = "POST",
+     .path_pattern = "/v1/volumes/*/export-data",
+     .handle_raw = handle_export_data,
+     .is_logged = false},
 });
 
 }  // namespace
