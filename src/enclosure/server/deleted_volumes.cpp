@@ -19,13 +19,20 @@ std::optional<wire::VolumeInventory> find_volume_inventory(const ReservationTabl
   return inventory.has_nested_config() ? inventory.nested_config() : inventory;
 }
 
+std::set<VolumeId> list_live_ids(const wire::VolumeInventory& inventory) {
+  std::set<VolumeId> ids;
+  for (const auto* volumes : {&inventory.volumes(), &inventory.store().deleted_volumes()}) {
+    for (const wire::VolumeInventory::Volume& volume : *volumes) {
+      ids.insert(volume.id());
+    }
+  }
+  return ids;
+}
+
 // Returns the differences between the ascending live IDs and then the last deleted one, as varints.
 // The result is empty if no volume was ever deleted.
 std::string encode_deletions(const wire::VolumeInventory& inventory) {
-  std::set<VolumeId> ids;
-  for (const wire::VolumeInventory::Volume& volume : inventory.volumes()) {
-    ids.insert(volume.id());
-  }
+  std::set<VolumeId> ids = list_live_ids(inventory);
   VolumeId last_deleted_id = inventory.last_volume_id();
   while (ids.erase(last_deleted_id) > 0) {
     --last_deleted_id;
@@ -87,13 +94,14 @@ Status verify_deletions(const ReservationTable& table, const Drives& drives) {
   if (!inventory) {
     return {};
   }
+  const std::set<VolumeId> live_ids = list_live_ids(*inventory);
   for (const DeletionRecord& record : load_deletion_records(drives)) {
     std::optional<VolumeId> deleted_id;
     if (record.last_deleted_id > inventory->last_volume_id()) {
       deleted_id = record.last_deleted_id;
     }
-    for (const wire::VolumeInventory::Volume& volume : inventory->volumes()) {
-      deleted_id = record.is_deleted(volume.id()) ? volume.id() : deleted_id;
+    for (const VolumeId id : live_ids) {
+      deleted_id = record.is_deleted(id) ? id : deleted_id;
     }
     if (deleted_id) {
       return make_error(StatusCode::kFailedPrecondition,

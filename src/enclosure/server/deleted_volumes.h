@@ -1,6 +1,7 @@
 // An old store may have a volume that was deleted since, and whose extents now hold another
 // volume's data. So the drives record the deleted volume IDs before any extent is granted again.
-// An ID is never reused, so a record of any age is true.
+// An ID is never reused, and a volume counts as live while it can be undeleted. So a record of any
+// age is true.
 #pragma once
 
 #include <bitset>

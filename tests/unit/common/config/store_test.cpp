@@ -5,6 +5,7 @@
 #include "common/config/feature_use.h"
 #include "common/config/secret_sealer.h"
 #include "common/config/stored_config.h"
+#include "common/config/volume_deletion.h"
 #include "common/protocol/enclosure.pb.h"
 #include "support/status_assertions.h"
 #include "support/store_array_config.h"
@@ -239,9 +240,12 @@ TEST_F(StoredStore, AResetOfTheCredentialsCannotDestroyTheKeys) {
 
 TEST_F(StoredStore, TheEnclosureFindsTheVolumeIds) {
   ASSERT_OK(delete_volume(config_, "vol8", false));
+  ASSERT_OK(retain_volume(config_, "vol7", false, 0));
   wire::VolumeInventory inventory;
   ASSERT_TRUE(inventory.ParseFromString(seal_config()));
-  EXPECT_EQ(inventory.nested_config().volumes_size(), 7);
+  EXPECT_EQ(inventory.nested_config().volumes_size(), 6);
+  ASSERT_EQ(inventory.nested_config().store().deleted_volumes_size(), 1);
+  EXPECT_EQ(inventory.nested_config().store().deleted_volumes(0).id(), 7);
   EXPECT_EQ(inventory.nested_config().last_volume_id(), 8);
 }
 
