@@ -76,10 +76,14 @@ VersionMutation make_restore_command(std::string snapshot_name,
     ASSIGN_OR_RETURN(const wire::Snapshot snapshot, find_snapshot(*view.records, snapshot_name));
     ASSIGN_OR_RETURN(const SnapshotMembers members,
                      select_restored_members(config, snapshot, volume_names));
+    VolumeList volumes;
     for (const wire::SnapshotMember& member : members) {
-      const wire::VolumeConfig& volume = *find_volume_by_id(config, member.volume_id());
-      RETURN_IF_ERROR(check_volume ? check_volume(view, volume) : Status());
+      volumes.push_back(find_volume_by_id(config, member.volume_id()));
+      RETURN_IF_ERROR(check_volume ? check_volume(view, *volumes.back()) : Status());
     }
+    // The volumes serve no I/O until the undo snapshot has its barriers. So a partition that has no
+    // room for it must refuse now. These versions are never published.
+    RETURN_IF_ERROR(versions.freeze_volumes(view, config, volumes).status());
     RETURN_IF_ERROR(versions.require_stored_versions(members));
     begin_restore(config, *view.records, snapshot_name, members);
     return {};

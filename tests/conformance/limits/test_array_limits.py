@@ -8,7 +8,7 @@ import pytest
 
 from api_harness import send_request
 from conformance.limits.memory_cap import MIB
-from lab_harness import BUILD_DIRECTORY, DYAD, DYAD_HOST, DYAD_IMAGE, run_program
+from lab_harness import BUILD_DIRECTORY, DYAD, DYAD_HOST, DYAD_IMAGE, run_program, wait_until
 
 CAP_COMMAND = ["prlimit", f"--data={256 * MIB}"]
 NQN_PREFIX = "nqn.2025-01.com.example:"
@@ -52,6 +52,29 @@ def test_snapshot_and_schedule_counts_are_limited(lab, start_capped_lab):
         lambda status: any("limit of 65536" in warning["cause"] for warning in status["warnings"]),
         "the warning that a schedule has skipped a snapshot",
     )
+
+
+def test_restore_without_room_in_the_partition_is_refused_before_it_stops_a_volume(lab):
+    lab.create(volumes=1024, volume_size="1MiB", cores=1)
+    names = [volume["name"] for volume in lab.wait_until_balanced()["volumes"]]
+    histories = [lab.run_job("write", "filename=vol1:vol1024 rw=write bs=128k")]
+    lab.run_command("snapshot", "create", "first", *names)
+
+    def is_idle():
+        return not any(volume["restoring"] for volume in lab.run_json("volume", "list")["volumes"])
+
+    restore_count = 0
+    while not (error := post_change(lab, "/snapshots/first/restore", {"force": True})):
+        wait_until(is_idle, "the end of the restore")
+        restore_count += 1
+    assert "too many clones and restores" in error and restore_count > 1 and is_idle()
+    histories.append(lab.run_job("read", "filename=vol1:vol1024 rw=read bs=128k"))
+    run_program(DYAD, "check", *histories)
+
+    for number in range(1, restore_count + 1):
+        lab.run_command("snapshot", "delete", f"before-restore.{number}")
+    wait_until(lambda: not post_change(lab, "/snapshots/first/restore", {"force": True}), "room")
+    wait_until(is_idle, "the end of the restore")
 
 
 def test_concurrent_lists_of_a_full_array_leave_the_status_available(lab):

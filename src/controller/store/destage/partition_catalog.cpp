@@ -128,6 +128,19 @@ bool PartitionCatalog::has_room(size_t added_volume_count, size_t added_chain_co
          root_.get_max_section_bytes(RootSection::volumes);
 }
 
+// A restore passes this check with one barrier before it stops its volumes, and cannot end without
+// another. The spare chains are for a restore of every volume, and for clones.
+bool PartitionCatalog::has_barrier_room(const VolumeVersions& volume, VersionId used_id) const {
+  if (volume.is_restoring) {
+    return families_.at(volume.family_id).tree.find_successor(volume.volume_id, used_id) ||
+           has_room(0, max_added_chain_count);
+  }
+  const size_t spare_chain_count = std::max(
+      root_.get_max_section_bytes(RootSection::volumes) / pruning_divisor / sizeof(VersionChain),
+      context_.assignment.versions.volumes.size());
+  return has_room(1, max_added_chain_count + spare_chain_count);
+}
+
 const AppliedVolume* PartitionCatalog::try_add_volume(VolumeId volume_id, FamilyId family_id) {
   if (awaits_branch(volume_id)) {
     return nullptr;
@@ -188,17 +201,14 @@ bool PartitionCatalog::may_be_snapshot(VolumeId volume_id, VersionId version_id)
 StatusOr<std::optional<VersionId>> PartitionCatalog::reserve_version(VolumeId volume_id,
                                                                      VersionId used_id) {
   const VolumeVersions* volume = find_assigned_volume(volume_id);
-  // A restore begins with a barrier, so this leaves room for those under way, and for clones.
-  const size_t spare_chain_count =
-      root_.get_max_section_bytes(RootSection::volumes) / pruning_divisor / sizeof(VersionChain);
-  if (volume == nullptr || !has_room(1, max_added_chain_count + spare_chain_count) ||
+  used_id = std::max(used_id, lost_version_id_);
+  if (volume == nullptr || !has_barrier_room(*volume, used_id) ||
       try_add_volume(volume_id, volume->family_id) == nullptr) {
     return absl::ResourceExhaustedError(
         fmt::format("partition {} has too many clones and restores: delete clones, or snapshots "
                     "from before a restore",
                     context_.assignment.id));
   }
-  used_id = std::max(used_id, lost_version_id_);
   VersionTree& tree = families_.at(volume->family_id).tree;
   const std::optional<VersionId> version_id = tree.find_successor(volume_id, used_id);
   if (!version_id) {

@@ -96,6 +96,7 @@ class PartitionCatalog final : public VersionCatalog {
   const Family* find_family(FamilyId family_id) const;
   size_t count_chains() const;
   bool has_room(size_t added_volume_count, size_t added_chain_count) const;
+  bool has_barrier_room(const VolumeVersions& volume, VersionId used_id) const;
   void try_branch_volume(const VolumeVersions& volume);
   void remove_deleted_volumes();
   void commit_chains(VolumeId volume_id);
