@@ -34,7 +34,9 @@ StatusOr<std::shared_ptr<const wire::ArrayConfig>> decode_config(const Reservati
 // Returns the configuration of `previous` with the host reservations of `records`.
 StatusOr<std::shared_ptr<const wire::ArrayConfig>> update_host_reservations(
     const ArrayState& previous, const RecordSet& records) {
-  if (records.has_same_table(*previous.records, RecordTable::host_reservations)) {
+  // Only the enclosure erases the records in a rollback, so the predicted result still has them.
+  if (!has_feature(previous.config->format_level(), Feature::store) ||
+      records.has_same_table(*previous.records, RecordTable::host_reservations)) {
     return previous.config;
   }
   auto config = std::make_shared<wire::ArrayConfig>(*previous.config);

@@ -1,5 +1,6 @@
 // The activation of format level 4, the conversion of volumes, and the rollback (rule S12).
 #include "common/config/conversion_space.h"
+#include "sim/array/cluster_workload.h"
 #include "sim/array/home_faults.h"
 #include "sim/scenarios/conversion_scenario.h"
 #include "sim/scenarios/random_load.h"
@@ -32,6 +33,19 @@ TEST(Conversion, ActivationAndRollbackCanBeRepeatedFromEachLevel) {
     EXPECT_EQ(scenario.array.get_stored_config().takeover_count(), 0);
     EXPECT_OK(scenario.verify_cached_and_stored_data());
   }
+}
+
+TEST(Conversion, HostReservationsSurviveBothChangesOfLevel) {
+  ArrayOptions options = make_conversion_options(to_store);
+  options.cluster_host_count = 4;
+  ConversionScenario scenario(options);
+  ClusterWorkload cluster(scenario.array, 10ms);
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_OK(cluster.wait_for_progress());
+    ASSERT_OK(scenario.complete_command(scenario.administrator.start_upgrade(store_version)));
+    ASSERT_OK(convert_back_and_forth(scenario));
+  }
+  EXPECT_OK(cluster.wait_for_progress());
 }
 
 TEST(Conversion, NextOwnerContinuesFromTheStoredCursor) {
