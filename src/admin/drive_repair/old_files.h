@@ -10,8 +10,8 @@
 namespace dyad::drive_repair {
 
 // Makes the store agree with the labels, so that a server accepts an old copy of either. It
-// first formats the drives whose files are missing or whose devices are blank. It refuses an array
-// that has the store of format level 4.
+// first formats the drives whose files are missing or whose devices are blank. At format level 4,
+// it accepts only drives, and only while a volume is outside the partitions.
 Status accept_old_files(const enclosure::MediaSpec& spec);
 
 }  // namespace dyad::drive_repair

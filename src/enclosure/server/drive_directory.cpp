@@ -202,6 +202,11 @@ StatusOr<std::vector<std::unique_ptr<DriveFile>>> replace_lost_drives(
     std::span<const DriveRange> invalid_sectors) {
   RETURN_IF_ERROR(format_replacement_drives(spec, locked_store.identity, invalid_sectors));
   ASSIGN_OR_RETURN(auto files, open_drives(spec, locked_store.identity));
+  ASSIGN_OR_RETURN(const StoredState state, locked_store.store->load_state());
+  const MediaGeometry geometry = get_media_geometry(spec, locked_store.identity);
+  for (uint32_t index = 0; state.drive_use && index < drive_count; ++index) {
+    files[index]->set_layout(geometry.compute_layout(index, state.drive_use->drive_sizes));
+  }
   const std::string counts_path = spec.directory + "/" + WriteCountFile::file_name;
   RETURN_IF_ERROR(remove_tree(counts_path));
   RETURN_IF_ERROR(sync_parent_directory(counts_path));
