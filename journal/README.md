@@ -23,6 +23,7 @@ Why a part has its design, and which alternatives were rejected.
 - [Build time and the debug tier](decisions/build-time.md)
 - [Cache space and journal layout](decisions/cache-and-journal.md)
 - [Congestion is not failure](decisions/congestion.md)
+- [A volume converts by a copy and one switch](decisions/copy-then-switch.md)
 - [Rotating credentials without a pause](decisions/credential-rotation.md)
 - [Only a current configuration gives a final answer](decisions/current-configuration.md)
 - [Damaged or torn journal records](decisions/damaged-journal-records.md)

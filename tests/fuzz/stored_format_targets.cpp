@@ -134,7 +134,8 @@ bool fuzz_journal_pool(Input& input) { return replay_journal(input, /*uses_journ
 bool fuzz_recovery_record(Input& input) {
   RecoveryRecord record{
       .mode = input.mutate_number(input.choose_value({VolumeMode::solo, VolumeMode::mirrored})),
-      .journal_start_lsn = input.mutate_number<Lsn>(1 + input.take_index(4))};
+      .journal_start_lsn = input.mutate_number<Lsn>(1 + input.take_index(4)),
+      .conversion_cursor = input.mutate_number<uint64_t>(input.take_index(2))};
   const Epoch last_epoch = first_epoch + input.take_index(4);
   for (uint64_t epoch = first_epoch; epoch <= last_epoch; ++epoch) {
     record.epoch_starts.push_back({input.mutate_number(epoch), input.mutate_number(2 * epoch - 1)});
