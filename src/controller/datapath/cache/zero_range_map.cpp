@@ -40,9 +40,9 @@ Lsn ZeroRangeMap::find_lsn(uint64_t page_index, Lsn max_lsn) const {
   for (uint32_t mask = used_level_mask_; mask != 0; mask &= mask - 1) {
     const int level = std::countr_zero(mask);
     const auto& blocks = levels_[level];
-    auto block = blocks.upper_bound({page_index >> level, max_lsn});
-    if (block != blocks.begin() && (--block)->first == page_index >> level) {
-      lsn = std::max(lsn, block->second);
+    const auto end = blocks.upper_bound({page_index >> level, max_lsn});
+    if (end != blocks.begin() && std::prev(end)->first == page_index >> level) {
+      lsn = std::max(lsn, std::prev(end)->second);
     }
   }
   return lsn;

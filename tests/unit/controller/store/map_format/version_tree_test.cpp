@@ -81,6 +81,7 @@ class TreeModel {
 
   std::vector<VersionId> list_readable_versions() const {
     std::vector<VersionId> version_ids;
+    version_ids.reserve(head_ids.size() + snapshots.size());
     for (const auto& [volume_id, head_id] : head_ids) {
       version_ids.push_back(head_id);
     }

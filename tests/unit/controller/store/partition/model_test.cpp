@@ -84,7 +84,8 @@ class RandomRun {
     if (snapshots_.empty() || (draw < 55 && snapshots_.size() < max_snapshot_count)) {
       return attempt_snapshot(volume);
     }
-    const auto snapshot = snapshots_.begin() + random_.draw_index(snapshots_.size());
+    const auto snapshot =
+        snapshots_.begin() + static_cast<ptrdiff_t>(random_.draw_index(snapshots_.size()));
     if (draw < 70) {
       change_assignment([&] { array_.delete_snapshot(*snapshot); });
       snapshots_.erase(snapshot);
