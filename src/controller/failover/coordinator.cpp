@@ -162,6 +162,9 @@ Task<bool> Coordinator::reconcile() {
   if (store_.is_stale()) {
     if ((co_await store_.refresh_state()).ok()) {
       adopt_new_state();
+      if (store_.is_stale()) {
+        set_needs_precedence(true);
+      }
     }
     co_return true;
   }
@@ -185,7 +188,10 @@ Task<bool> Coordinator::reconcile() {
   if (!is_loop_woken_ && co_await commit_store_change()) {
     co_return true;
   }
-  auto update = shards_ != nullptr ? config_updates_.take_update() : std::nullopt;
+  if (!is_loop_woken_) {
+    set_needs_precedence(false);
+  }
+  auto update = take_due_update();
   if (update) {
     co_await apply_config_update(std::move(*update));
   } else if (setup_backoff_.is_retry_due() && !is_loop_woken_) {
@@ -221,7 +227,7 @@ Task<std::optional<Status>> Coordinator::commit_due_transition() {
   if (transition.is_empty()) {
     co_return std::nullopt;
   }
-  co_return co_await commit_transition(transition);
+  co_return co_await commit_own_transition(transition);
 }
 
 Transition Coordinator::plan_conversions(const Observations& observations) {
@@ -312,7 +318,7 @@ Task<bool> Coordinator::commit_store_change() {
   }
   region_change_time_ = reactor_.get_time();
   grant_backoff_.start_timeout();
-  grant_backoff_.end_attempt(co_await commit_transition(transition));
+  grant_backoff_.end_attempt(co_await commit_own_transition(transition));
   co_return true;
 }
 
@@ -342,6 +348,25 @@ Task<Status> Coordinator::commit_transition(const Transition& transition) {
     log_info("transaction failed ({}): {}", describe_transition(transition), get_message(status));
   }
   co_return status;
+}
+
+Task<Status> Coordinator::commit_own_transition(const Transition& transition) {
+  const Status status = co_await commit_transition(transition);
+  set_needs_precedence(absl::IsAborted(status));
+  co_return status;
+}
+
+void Coordinator::set_needs_precedence(bool needs_precedence) {
+  if (precedence_.set_needs_precedence(needs_precedence)) {
+    exchange_reports();
+  }
+}
+
+std::optional<ConfigUpdates::Update> Coordinator::take_due_update() {
+  const MirrorSession* session = get_session();
+  const bool is_deferred =
+      precedence_.must_defer_changes(session != nullptr ? session->get_partner_report() : nullptr);
+  return shards_ != nullptr && !is_deferred ? config_updates_.take_update() : std::nullopt;
 }
 
 Task<> Coordinator::apply_config_update(ConfigUpdates::Update update) {

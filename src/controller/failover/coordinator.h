@@ -29,6 +29,7 @@
 #include "controller/failover/space_exchange.h"
 #include "controller/failover/state_store.h"
 #include "controller/failover/transition.h"
+#include "controller/failover/transition_precedence.h"
 #include "controller/frontend/common/front_end.h"
 
 namespace dyad {
@@ -102,6 +103,10 @@ class Coordinator : public ControlPlane, public CatalogSource {
   Task<> commit_setup();
   Task<bool> commit_store_change();
   Task<Status> commit_transition(const Transition& transition);
+  // The same for one that no change of the configuration has asked for.
+  Task<Status> commit_own_transition(const Transition& transition);
+  void set_needs_precedence(bool needs_precedence);
+  std::optional<ConfigUpdates::Update> take_due_update();
   Task<> apply_config_update(ConfigUpdates::Update update);
   Task<StatusOr<Transition>> plan_update(ArrayMutation& mutation);
   StatusOr<Transition> plan_update(RecordMutation& mutation) const;
@@ -171,6 +176,7 @@ class Coordinator : public ControlPlane, public CatalogSource {
   std::vector<Callback<void()>> observers_;
   ObserverFeed feed_{options_.failover_observer};
   NotificationDelay notification_delay_{reactor_, [this] { wake_loop(); }};
+  TransitionPrecedence precedence_{reactor_, [this] { wake_loop(); }};
   SetupBackoff setup_backoff_{reactor_, [this] { store_.reconnect(); }};
   SetupBackoff grant_backoff_{reactor_, [this] { store_.reconnect(); }};
 

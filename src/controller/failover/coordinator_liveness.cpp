@@ -349,6 +349,7 @@ wire::ControllerReport Coordinator::make_report() const {
     report.set_failed_part(partnership_->get_failed_part());
   }
   report.set_fenced_boot_id(fenced_boot_id_);
+  report.set_needs_precedence(precedence_.needs_precedence());
   if (store_.get_state().config != nullptr && store_.get_state().config->has_store()) {
     *report.mutable_store() = store_report_;
   }

@@ -57,6 +57,21 @@ TEST_F(KeyedRecords, RacingChangesOfBothControllersEachSeeAllEarlierOnes) {
   EXPECT_OK(scenario_.verify_and_heal());
 }
 
+TEST_F(KeyedRecords, AStreamOfChangesDoesNotStarveThePartnersHandover) {
+  const VolumeId volume_id = array_.get_owner(1) == Slot::a ? 1 : 2;
+  ASSERT_EQ(array_.get_owner(volume_id), Slot::a);
+  array_.impair_link(Link::enclosure_a, {.delay = 3ms}, {.delay = 3ms});
+  const uint64_t generation = get_control_plane(Slot::b).get_view().generation;
+  scenario_.administrator.move_volume(volume_id, Slot::b);
+  ASSERT_OK(array_.wait_until(
+      [&] { return get_control_plane(Slot::b).get_view().generation > generation; }));
+  start_appending(Slot::b, 600);
+  ASSERT_OK(array_.wait_until([&] { return array_.get_owner(volume_id) == Slot::b; }));
+  EXPECT_LT(array_.get_enclosure().get_stored_state().table.generation, generation + 100);
+  ASSERT_OK(wait_for_changes());
+  EXPECT_OK(scenario_.verify_and_heal());
+}
+
 TEST_F(KeyedRecords, SurviveTheLossOfTheStoreAndOfBothControllers) {
   start_appending(Slot::a, 25);
   ASSERT_OK(wait_for_changes());

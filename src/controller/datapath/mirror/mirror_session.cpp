@@ -76,7 +76,8 @@ Status MirrorSession::on_message(uint16_t type, Bytes body) {
     ASSIGN_OR_RETURN(auto report, parse_protobuf<wire::ControllerReport>(body));
     is_changed = !report_ || report_->applied_generation() != report.applied_generation() ||
                  report_->assigned_generation() != report.assigned_generation() ||
-                 report_->host_path_count() != report.host_path_count();
+                 report_->host_path_count() != report.host_path_count() ||
+                 report_->needs_precedence() != report.needs_precedence();
     report_ = std::move(report);
   } else if (type == static_cast<uint16_t>(SessionMessage::generation_probe) && body.empty()) {
     channel_->send_message(static_cast<uint16_t>(SessionMessage::generation_reply),
