@@ -97,7 +97,8 @@ def measure_crashes(options: LabOptions, scale: float) -> None:
         subprocess.run(
             [
                 options.build_directory / "bin/dyad",
-                *["lab", "benchmark", "--events", "crash", "--cycles", "6", "--no-fill"],
+                *["lab", "benchmark", "--events=crash", "--cycles=5", "--event-duration=1s"],
+                "--no-fill",
                 f"--scale={scale}",
                 f"--volumes={volume_count}",
                 f"--hosts={host_count}",

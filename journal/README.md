@@ -50,6 +50,7 @@ Why a part has its design, and which alternatives were rejected.
 - [The iSCSI front end](decisions/iscsi-front-end.md)
 - [The mode `journaled` and the journal pool](decisions/journal-pool.md)
 - [The journal of format level 4 is a stream of short stripes](decisions/journal-stream.md)
+- [Keyed records, and transactions that carry only changes](decisions/keyed-records.md)
 - [The lab's CPUs and the link proxy's limit](decisions/lab-cpu-placement.md)
 - [Making format level 4 the default](decisions/level-4-default.md)
 - [Format level 4 on a disk](decisions/level-4-on-a-disk.md)

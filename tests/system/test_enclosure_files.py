@@ -1,13 +1,23 @@
 """The enclosure on blank or old files, and on a file system that fills up."""
 
 import json
+import re
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from firmware_images import make_level_3_image
-from lab_harness import DYAD, PREVIOUS_PROGRAM_DIRECTORY, has_warning, run_program, wait_until
+from lab_harness import (
+    CURRENT_IMAGE,
+    DYAD,
+    PREVIOUS_IMAGE,
+    PREVIOUS_PROGRAM_DIRECTORY,
+    has_warning,
+    run_program,
+    wait_until,
+)
 
 MIB = 1 << 20
 HOST_NQN = "nqn.2025-01.example.dyad:enclosure-files"
@@ -47,6 +57,28 @@ def test_running_controllers_refuse_blank_and_old_drives(lab, options):
         wait_for_refusal(lab, "reservations.mdb is an old copy")
         lab.inject_fault("restart", "enclosure")
     verify_data(lab, history)
+
+
+def test_previous_enclosure_serves_the_files_after_a_rollback_from_level_4(lab):
+    lab.create(firmware=PREVIOUS_IMAGE, **ARRAY_OPTIONS)
+    history = lab.run_job("write", "rw=write bs=64k", HOST_FLAG)
+    lab.run_command("upgrade", "start", CURRENT_IMAGE, "--wait")
+    lab.run_command("upgrade", "activate")
+    lab.wait_for_status(lambda status: status["volumes"][0]["partition"] is not None, "conversion")
+    lab.run_command("upgrade", "rollback", "--wait")
+    lab.stop()
+    # The manual's steps before the previous package is installed again.
+    config_path = lab.directory / "enclosure.toml"
+    new_keys = re.compile("^(firmware_directory|trusted_key_files) .*", re.MULTILINE)
+    config_path.write_text(new_keys.sub("", config_path.read_text()))
+    manifest_path = lab.directory / "lab.toml"
+    manifest = re.sub("^program_dir .*", "", manifest_path.read_text(), flags=re.MULTILINE)
+    option = f'[array]\nprogram_dir = "{PREVIOUS_PROGRAM_DIRECTORY}"'
+    manifest_path.write_text(manifest.replace("[array]", option))
+    lab.start()
+    program = f"/proc/{lab.list_processes('enclosure')[0].group_id}/exe"
+    assert Path(program).samefile(PREVIOUS_PROGRAM_DIRECTORY / "dyad-enclosure")
+    verify_data(lab, history, lab.run_job("rewrite", "rw=write bs=64k size=1m", HOST_FLAG))
 
 
 def test_accepted_old_store_reuses_no_identifier(lab):

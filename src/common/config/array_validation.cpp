@@ -1,5 +1,7 @@
 // Checks a configuration that was read from the drives. The syntax of names is not checked here, so
 // that later firmware can accept more names without a new format level.
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <set>
 
@@ -172,6 +174,7 @@ class ConfigValidator {
 
   Status add_volume(const wire::VolumeConfig& volume) {
     RETURN_IF_ERROR(insert_unique("id", volume.id(), volume_ids_));
+    mappable_ids_.insert(volume.id());
     RETURN_IF_ERROR(add_nsid(volume.nsid()));
     RETURN_IF_ERROR(insert_unique("name", volume.name(), volume_names_));
     return is_deleted(volume) ? make_input_error("it has a deletion") : validate_volume(volume);
@@ -208,7 +211,7 @@ class ConfigValidator {
     }
     VolumeId previous_id = 0;
     for (const VolumeId volume_id : host.volume_ids()) {
-      if (volume_id <= previous_id || !volume_ids_.contains(volume_id)) {
+      if (volume_id <= previous_id || !mappable_ids_.contains(volume_id)) {
         return make_input_error("volume_id={} is unknown or not in ascending order", volume_id);
       }
       previous_id = volume_id;
@@ -222,6 +225,7 @@ class ConfigValidator {
   const wire::ArrayConfig& config_;
   uint64_t drive_bytes_;
   std::set<VolumeId> volume_ids_;
+  absl::flat_hash_set<VolumeId> mappable_ids_;  // The same, for up to 262,144 lookups.
   std::set<uint32_t> nsids_;
   std::set<std::string> volume_names_;
   std::set<HostId> host_ids_;

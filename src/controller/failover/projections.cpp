@@ -1,5 +1,7 @@
 #include "controller/failover/projections.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "common/base/check.h"
 #include "common/base/checksum.h"
 #include "common/config/port_edits.h"
@@ -100,7 +102,26 @@ Uuid to_uuid(const std::string& bytes) {
   return uuid;
 }
 
-CatalogHost make_catalog_host(const ArrayState& state, const wire::HostConfig& config,
+// A catalog at the limits looks up 262,144 mappings.
+using NsidMap = absl::flat_hash_map<VolumeId, uint32_t>;
+
+// The result ascends.
+std::vector<uint32_t> list_nsids(const NsidMap& nsid_by_id,
+                                 const google::protobuf::RepeatedField<VolumeId>& volume_ids) {
+  std::vector<uint32_t> nsids;
+  nsids.reserve(volume_ids.size());
+  for (const VolumeId volume_id : volume_ids) {
+    if (const auto nsid = nsid_by_id.find(volume_id); nsid != nsid_by_id.end()) {
+      nsids.push_back(nsid->second);
+    }
+  }
+  if (!std::ranges::is_sorted(nsids)) {
+    std::ranges::sort(nsids);
+  }
+  return nsids;
+}
+
+CatalogHost make_catalog_host(const NsidMap& nsid_by_id, const wire::HostConfig& config,
                               const std::vector<uint32_t>& all_nsids) {
   CatalogHost host{.id = config.id(),
                    .nqn = config.nqn(),
@@ -111,29 +132,15 @@ CatalogHost make_catalog_host(const ArrayState& state, const wire::HostConfig& c
                    .dhchap_controller_secret = config.dhchap_controller_secret(),
                    .skips_relogin_delay = config.skips_relogin_delay()};
   for (const wire::LunAssignment& assignment : config.luns()) {
-    if (const auto volume = state.volumes.find(assignment.volume_id());
-        volume != state.volumes.end()) {
-      host.lun_by_nsid[volume->second.config->nsid()] = assignment.lun();
+    if (const auto nsid = nsid_by_id.find(assignment.volume_id()); nsid != nsid_by_id.end()) {
+      host.lun_by_nsid[nsid->second] = assignment.lun();
     }
   }
-  for (const VolumeId volume_id : config.read_only_volume_ids()) {
-    if (const auto volume = state.volumes.find(volume_id); volume != state.volumes.end()) {
-      host.read_only_nsids.push_back(volume->second.config->nsid());
-    }
-  }
+  host.read_only_nsids = list_nsids(nsid_by_id, config.read_only_volume_ids());
   if (config.maps_all_read_only()) {
     host.read_only_nsids = all_nsids;
   }
-  if (config.maps_all_volumes()) {
-    host.nsids = all_nsids;
-    return host;
-  }
-  for (const VolumeId volume_id : config.volume_ids()) {
-    if (const auto volume = state.volumes.find(volume_id); volume != state.volumes.end()) {
-      host.nsids.push_back(volume->second.config->nsid());
-    }
-  }
-  std::ranges::sort(host.nsids);
+  host.nsids = config.maps_all_volumes() ? all_nsids : list_nsids(nsid_by_id, config.volume_ids());
   return host;
 }
 
@@ -253,11 +260,14 @@ Catalog make_catalog(const ArrayState& state, const Observations& observations, 
       catalog.nvme_portals[to_index(slot)].push_back(*parse_endpoint(port.advertised_address()));
     }
   }
+  NsidMap nsid_by_id;
+  nsid_by_id.reserve(state.volumes.size());
   std::vector<uint32_t> all_nsids;
   for (const auto& [volume_id, volume] : state.volumes) {
     if (is_deleted(*volume.config)) {
       continue;
     }
+    nsid_by_id[volume_id] = volume.config->nsid();
     all_nsids.push_back(volume.config->nsid());
     catalog.volumes.push_back({.id = volume_id,
                                .nsid = volume.config->nsid(),
@@ -275,7 +285,7 @@ Catalog make_catalog(const ArrayState& state, const Observations& observations, 
   std::ranges::sort(all_nsids);
   std::ranges::sort(catalog.volumes, {}, &CatalogVolume::nsid);
   for (const wire::HostConfig& host : config.hosts()) {
-    catalog.hosts.push_back(make_catalog_host(state, host, all_nsids));
+    catalog.hosts.push_back(make_catalog_host(nsid_by_id, host, all_nsids));
   }
   return catalog;
 }

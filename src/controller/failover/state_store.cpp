@@ -75,6 +75,7 @@ Status StateStore::adopt_table(TableUpdate update, const ArrayState& previous) {
       update.is_delta && update.markers.size() == table_.reservations.size() &&
       is_ownership_change(state_, update.table.reservations, update.record_changes);
   std::vector<VolumeId> updated_ids;
+  updated_ids.reserve(update.table.reservations.size());
   for (const auto& [id, reservation] : update.table.reservations) {
     updated_ids.push_back(id);
   }

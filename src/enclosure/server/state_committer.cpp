@@ -34,7 +34,7 @@ StateCommitter::StateCommitter(Reactor& reactor, ReservationStore& store, Drives
     }
   }
   if (state_.drive_use) {
-    drives.set_use(*state_.drive_use);
+    drives.set_use(state_.drive_use);
   }
 }
 

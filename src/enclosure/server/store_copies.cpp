@@ -8,9 +8,11 @@
 namespace dyad::enclosure {
 namespace {
 
-// A log ends after this many bytes of updates, or as many as its snapshot has. That bounds a
+// A log ends after this many bytes of updates, or a multiple of its snapshot's. That bounds a
 // start's reads, and for how long a copy can be corrupt unnoticed.
 constexpr uint64_t min_update_bytes = mib;
+// The commit that ends a log waits for the next snapshots, and it may be a takeover's.
+constexpr uint64_t update_bytes_per_snapshot_byte = 8;
 constexpr size_t max_queued_record_count = 8;
 // A drive cannot become a holder during its erasure.
 constexpr uint32_t max_erasure_count = 8;
@@ -98,8 +100,9 @@ void StoreCopies::add_holders() {
     Drive& drive = drive_states_[*drive_index];
     drive.is_holder = true;
     drive.log_bytes = 0;
-    drive.remaining_bytes = std::min(std::max(snapshot_bytes, min_update_bytes),
-                                     subtract_saturating(max_copy_log_bytes, snapshot_bytes));
+    drive.remaining_bytes =
+        std::min(std::max(update_bytes_per_snapshot_byte * snapshot_bytes, min_update_bytes),
+                 subtract_saturating(max_copy_log_bytes, snapshot_bytes));
     drive.last_commit_count = update_->history->counters.commit_count;
     drive.queue.push_back(snapshot_);
     holders.set(*drive_index);

@@ -409,8 +409,10 @@ TEST_F(Bays, RefuseToRebuildTheStoreWithoutItsRecords) {
 }
 
 TEST_F(Bays, CommitWithoutCopiesWhileTheRecordsFitNeitherBaseNorLog) {
-  for (uint32_t first_index = 0; first_index < 18'000; first_index += 6000) {
-    ASSERT_OK(commit_records(make_records(first_index, 6000)));
+  constexpr uint64_t record_count = store_log_area_bytes / max_record_value_bytes;
+  for (uint64_t index = 0; index < record_count; ++index) {
+    ASSERT_OK(commit_records({{qualify_key(RecordTable{1}, std::to_string(index)),
+                               std::string(max_record_value_bytes, 'v')}}));
   }
   ASSERT_OK(commit_transaction({}, {1}));
   restart_enclosure();
@@ -419,7 +421,7 @@ TEST_F(Bays, CommitWithoutCopiesWhileTheRecordsFitNeitherBaseNorLog) {
     table = wait_for_reply(start_read(*tool_));
     ASSERT_TRUE(table.ok() || absl::IsDeadlineExceeded(table.status())) << table.status();
   }
-  EXPECT_EQ(table->records.count_records(RecordTable{1}), 18'000);
+  EXPECT_EQ(table->records.count_records(RecordTable{1}), record_count);
 }
 
 TEST_F(Bays, ReturnToTheFilesOfLevel3AndLeaveThemAgain) {

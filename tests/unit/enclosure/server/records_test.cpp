@@ -94,7 +94,7 @@ TEST_F(Records, RefuseOversizedInputButCanBeReplacedInAFullTable) {
   RecordChanges changes;
   for (uint64_t index = 0; index < max_mirrored_record_bytes / max_record_value_bytes; ++index) {
     changes[make_mirrored_key(std::to_string(index))] = value;
-    if (changes.size() == 48) {
+    if (changes.size() == 8) {
       ASSERT_OK(commit_records(std::exchange(changes, {})));
     }
   }
@@ -145,10 +145,13 @@ TEST_F(Records, AClientBeyondTheChangeLogGetsTheWholeTable) {
   restart_enclosure();
   EXPECT_FALSE(verify_catch_up(table));
   RecordChanges changes;
-  while (changes.size() < ChangeLog::max_item_count) {
+  while (changes.size() < 1024) {
     changes[make_mirrored_key(std::to_string(changes.size()))] = "";
   }
-  ASSERT_OK(commit_records(changes));
+  for (size_t item_count = 0; item_count < ChangeLog::max_item_count;
+       item_count += changes.size()) {
+    ASSERT_OK(commit_records(changes));
+  }
   EXPECT_FALSE(verify_catch_up(table));
 }
 
