@@ -72,6 +72,16 @@ The same commit shortened the median failback of 1,024 volumes from 47 to 32 ms.
 | Changes of volumes, hosts and snapshots | 91 to 135 | 96 to 135 |
 | A start of all three nodes | 684 | 636 |
 
+On a third VM, hash tables for the mappings, and logs of eight times their snapshot, were measured together:
+
+| | Before | After |
+|---|---|---|
+| Changes of volumes, hosts and snapshots, one run | 90 to 124 | 80 to 121 |
+| `host list`; with `--json` | 119; 364 | 132; **385** |
+| A crash with 1,024 volumes, two runs | 162; 351 (the VM's first load), and 47; 70 | 44; 50, and 54; 63 |
+
+So the lookups gain about 10 ms for each change, and the longer logs show no gain.
+
 ## Wrong guesses
 
 - Parsing a changed configuration once instead of twice did not measurably shorten the commands.
