@@ -49,7 +49,8 @@ SpacePlan plan_space(const SpaceInputs& inputs) {
   reserves.map_segment_count = reserves.shared_map_segment_count + 2 * open_segment_count;
   reserves.moved_segment_count =
       count_segments(plan.max_round_page_count + map_pages) + open_segment_count;
-  plan.idle_reserve_segment_count = reserves.moved_segment_count - open_segment_count;
+  // The merges after a deletion still need the part for the map.
+  plan.idle_reserve_segment_count = count_segments(plan.max_round_page_count);
   const auto collectable_pages = static_cast<uint64_t>(
       std::max(max_victim_utilization * static_cast<double>(plan.allocated_page_count) -
                    static_cast<double>(plan.used_page_count),
