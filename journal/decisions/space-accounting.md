@@ -38,7 +38,7 @@ Beyond that, the pages of entries could be evicted without a new format, since t
 | Futile rounds consumed the reserve: 25 segments in one seed | Batches were sized for the configured width. In narrower segments, each took a second, padded row | They follow the present width |
 | A rebuild stalled in a pool that filled | Hosts and the rebuild shared the headroom | Hosts leave the failed drives' units, less what collection can free. Reserving all of them would stop an aged pool's writes until 4% of it is collected |
 | A rebuild stalled with as many devices as columns | Only the failed drive's own device can take its units | Such a segment is evacuated once that device is full |
-| Partitions exchanged regions | A partition's need follows its journal and its dirty records | One that has lacked a region returns none for 1 s |
+| Partitions exchanged regions | A partition's need follows its journal and its dirty records | One that has lacked a region keeps twice its need for 1 s. Returning none for that long refused writes after a deletion, in 4 of 3,400 seeds |
 
 4,000 seeds with only the full-pool episode, of which about a tenth have a pool small enough, passed with the map's default shape.
 With merge steps of 2 or 16 leaves, which only tests set, 28 of 1,500 failed. In those that were examined, one merge of 80 leaves had left 74 segments of old paths.

@@ -28,11 +28,9 @@ struct RegionChange {
 
   bool is_due(Duration time_since_change) const {
     const size_t stored_count = partition->config->missing_region_count();
-    const bool was_declined = partition->config->has_no_spare_region();
     return returned_count + granted_count > 0 || missing_count > stored_count ||
-           (has_no_spare_region && !was_declined) ||
-           ((missing_count < stored_count || has_no_spare_region != was_declined) &&
-            time_since_change >= shortage_decrease_delay);
+           has_no_spare_region != partition->config->has_no_spare_region() ||
+           (missing_count < stored_count && time_since_change >= shortage_decrease_delay);
   }
 };
 

@@ -165,6 +165,7 @@ bool SpaceManager::expects_space() const {
 
 bool SpaceManager::is_freeing_space() const {
   return !is_open_ || needs_compaction() || merger_.is_merging() ||
+         table_.get_usage().releasing_bytes > 0 ||
          (!is_exhausted() && !search_.has_futile_rounds() && needs_headroom());
 }
 

@@ -363,10 +363,12 @@ PartitionProgress PartitionStore::get_progress() {
   progress.unmerged_bytes =
       map_.get_statistics().unmerged_leaf_count * typical_leaf_entry_count * page_bytes;
   const TimePoint now = context_.reactor.get_time();
-  if (progress.has_no_spare_region && !space_.is_freeing_space()) {
+  if (!progress.has_no_spare_region) {
+    refusal_end_time_ = now;
+  } else if (context_.assignment.pool_shortage_region_count > 0 && !space_.is_freeing_space()) {
     refusal_end_time_ = now + region_refusal_retention;
   }
-  progress.has_no_spare_region = now < refusal_end_time_ && progress.returned_regions.empty();
+  progress.has_no_spare_region = now < refusal_end_time_;
   progress.usage = usage_meter_.get_usage();
   return progress;
 }

@@ -6,7 +6,7 @@ namespace {
 // Twice what 1 GB/s writes during a grant that takes a second.
 constexpr uint64_t headroom_bytes = 2 * gib;
 // A partition's need follows its dirty records and its journal, so one that has just lacked a
-// region would soon ask for what it returns.
+// region would soon ask for what it returns. For this long, it keeps twice what it needs.
 constexpr Duration region_retention = 1s;
 
 std::vector<Extent> subtract_regions(std::vector<Extent> regions, std::vector<Extent> removed) {
@@ -52,7 +52,7 @@ RegionRequest RegionManager::choose_request(uint64_t required_count) {
   const uint64_t min_free_count = get_min_free_segment_count(required_count);
   if (free_count < min_free_count) {
     has_shrunk_ = false;
-    return_time_ = context_.reactor.get_time() + region_retention;
+    retention_end_time_ = context_.reactor.get_time() + region_retention;
   }
   const uint64_t headroom_count =
       context_.assignment.may_grow && !has_shrunk_ ? get_headroom_segment_count() : 0;
@@ -85,12 +85,11 @@ bool RegionManager::return_spare_regions(uint64_t required_count,
     return true;
   }
   end_drain();
+  const uint64_t kept_count = get_min_free_segment_count(required_count) *
+                              (context_.reactor.get_time() < retention_end_time_ ? 2 : 1);
   for (auto region = regions_.rbegin(); region != regions_.rend() && has_shortage(); ++region) {
-    if (!can_spare_region(*region, get_min_free_segment_count(required_count))) {
+    if (!can_spare_region(*region, kept_count)) {
       return !returned_regions_.empty();
-    }
-    if (context_.reactor.get_time() < return_time_) {
-      return true;
     }
     if (units_.is_region_free(*region)) {
       units_.remove_region(*region);
@@ -98,8 +97,7 @@ bool RegionManager::return_spare_regions(uint64_t required_count,
       has_shrunk_ = true;
     }
   }
-  if (has_shortage() && !regions_.empty() &&
-      can_spare_region(regions_.back(), get_min_free_segment_count(required_count))) {
+  if (has_shortage() && !regions_.empty() && can_spare_region(regions_.back(), kept_count)) {
     begin_drain(collect_fixed_units());
   }
   return draining_region_ || !returned_regions_.empty();

@@ -47,7 +47,7 @@ class RegionManager {
   DriveSet drives_;
   // It has returned regions, and asks for no headroom until it needs space again.
   bool has_shrunk_ = false;
-  TimePoint return_time_ = TimePoint::min();  // It returns no region before then.
+  TimePoint retention_end_time_ = TimePoint::min();
 };
 
 }  // namespace dyad

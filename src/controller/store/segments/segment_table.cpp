@@ -323,8 +323,7 @@ PartitionProgress SegmentTable::update_progress() {
           .requested_region_count = request.requested_count,
           .optional_region_count = request.optional_count,
           .returned_regions = regions_->get_returned_regions(),
-          .has_no_spare_region = context_.assignment.pool_shortage_region_count > 0 &&
-                                 !may_return_regions && usage.releasing_bytes == 0,
+          .has_no_spare_region = !may_return_regions,
           .used_bytes = usage.used_bytes,
           .free_bytes = usage.free_bytes};
 }
