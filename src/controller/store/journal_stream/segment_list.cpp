@@ -11,6 +11,8 @@ namespace {
 
 constexpr uint32_t min_used_segment_limit = 4;
 constexpr uint32_t copy_entry_count = 2;
+// Writes wait only for a root that names a new segment. Summaries and releases share the next one.
+constexpr Duration root_delay = 50ms;
 // A page's record takes up to two pages on each of three columns.
 constexpr uint64_t max_record_segment_bytes = 6 * page_bytes;
 
@@ -37,6 +39,7 @@ SegmentList::SegmentList(StoreContext& context, SegmentPool& pool, RootCommitter
       limits(context.get_geometry()),
       root_(root),
       max_entry_count_(root.get_max_section_bytes(RootSection::journal) / sizeof(StoredSegment)),
+      root_timer_(context.reactor.create_timer([&context] { context.condition.notify(); })),
       tasks_(context.condition) {
   CHECK_GE(max_entry_count_,
            get_reserved_entry_count() + options.frontier_segment_count + min_used_segment_limit);
@@ -131,6 +134,9 @@ void SegmentList::publish_section() {
   }
   root_.publish_section(RootSection::journal, std::move(section));
   needs_root_ = true;
+  if (!root_timer_->is_pending()) {
+    root_timer_->start(root_delay);
+  }
   context.condition.notify();
 }
 
@@ -182,8 +188,13 @@ Task<> SegmentList::extend_frontier() {
 
 Task<> SegmentList::commit_roots() {
   while (true) {
-    co_await context.condition.wait_until([this] { return needs_root_; });
+    co_await context.condition.wait_until([this] {
+      return needs_root_ &&
+             (!root_timer_->is_pending() ||
+              (frontier_count_ > 0 && segments_.back()->state == JournalSegment::State::proposed));
+    });
     needs_root_ = false;
+    root_timer_->cancel();
     // A proposed segment is neither opened nor released during the commit.
     std::vector<SegmentHandle> proposed_segments;
     for (const SegmentHandle& segment : std::span(segments_).last(frontier_count_)) {

@@ -91,6 +91,7 @@ class SegmentList {
   uint64_t closed_count_ = 0;
   bool needs_root_ = false;
   std::optional<NamedWait> damage_wait_;
+  const std::unique_ptr<Timer> root_timer_;
   TaskGroup tasks_;
 };
 
