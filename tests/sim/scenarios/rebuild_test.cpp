@@ -117,6 +117,11 @@ TEST_F(RebuildTest, RestoresRedundancyOfLeastProtectedSegmentsFirst) {
   ASSERT_OK(array.poll_until([&] { return count_tolerated() > 0; }, 10s));
 
   EXPECT_EQ(count_tolerated(), 1);
+  const uint64_t generation = array.get_enclosure().get_stored_state().table.generation;
+  ASSERT_OK(array.wait_until([&] {
+    return std::min(a.get_control_plane()->get_view().generation,
+                    b.get_control_plane()->get_view().generation) >= generation;
+  }));
   EXPECT_OK(fail_drive(5));
   std::ranges::for_each(faults, [](DriveFault& fault) { fault.extra_read_delay = {}; });
   ASSERT_OK(wait_until_rebuilt());

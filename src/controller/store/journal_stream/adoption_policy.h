@@ -15,6 +15,7 @@ class AdoptionPolicy {
  public:
   explicit AdoptionPolicy(const JournalStreamOptions& options) : options_(options) {}
 
+  bool is_space_ample() const { return is_space_ample_; }
   void set_space_ample(bool is_ample) { is_space_ample_ = is_ample; }
   // A record is cold if it is a whole page of data, and replaces no record in the cache.
   void add_sample(bool is_cold) { cold_share_ += ((is_cold ? 1 : 0) - cold_share_) / sample_count; }

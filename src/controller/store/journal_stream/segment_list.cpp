@@ -118,6 +118,9 @@ void SegmentList::release_segments(std::span<const SegmentHandle> released_segme
   }
   note_index_change();
   publish_section();
+  if (!adoption_policy.is_space_ample()) {
+    root_timer_->cancel();  // Writes may be waiting for the segments.
+  }
   for (const SegmentHandle& segment : released_segments) {
     if (segment->stored.has_adopted_pages != 0) {
       pool.convert_segment(segment->stored.id);
