@@ -17,6 +17,20 @@ constexpr uint64_t max_headroom_segment_count = 32;
 // A small partition gives at most this part of itself to a round, and to the headroom.
 constexpr uint64_t small_partition_divisor = 48;
 
+// Without overcommitment, the live pages stay below the first fill, with those that merges have yet
+// to find dead. Beyond the second, rounds gain so little that a rebuild must not depend on them.
+constexpr double max_unmerged_fill = 0.87;
+constexpr double max_collectable_fill = 0.89;
+
+uint64_t estimate_collectable_pages(const SpacePlan& plan) {
+  const auto allocated_count = static_cast<double>(plan.allocated_page_count);
+  const double fill = static_cast<double>(plan.used_page_count) / std::max(allocated_count, 1.0);
+  const double reliable_share = std::clamp(
+      (max_collectable_fill - fill) / (max_collectable_fill - max_unmerged_fill), 0.0, 1.0);
+  return static_cast<uint64_t>(reliable_share * std::max(max_victim_utilization - fill, 0.0) *
+                               allocated_count);
+}
+
 }  // namespace
 
 SpacePlan plan_space(const SpaceInputs& inputs) {
@@ -51,14 +65,10 @@ SpacePlan plan_space(const SpaceInputs& inputs) {
       count_segments(plan.max_round_page_count + map_pages) + open_segment_count;
   // The merges after a deletion still need the part for the map.
   plan.idle_reserve_segment_count = count_segments(plan.max_round_page_count);
-  const auto collectable_pages = static_cast<uint64_t>(
-      std::max(max_victim_utilization * static_cast<double>(plan.allocated_page_count) -
-                   static_cast<double>(plan.used_page_count),
-               0.0));
   plan.rebuild_page_count = subtract_saturating(
       divide_round_up(inputs.missing_unit_count * segment_pages,
                       segment_bytes / geometry.unit_bytes + geometry.parity_count),
-      collectable_pages);
+      estimate_collectable_pages(plan));
   reserves.destage_segment_count = count_segments(inputs.dirty_page_count) + open_segment_count;
   const auto required_pages =
       static_cast<uint64_t>(static_cast<double>(plan.used_page_count) / max_partition_fill);
