@@ -20,7 +20,7 @@ constexpr uint64_t journaled_drive_rate_factor = 8;
 constexpr uint64_t min_journaled_cache_bytes = 192 * kib;
 // The caches and requests of mixed traffic are about this much larger.
 constexpr uint32_t mixed_traffic_scale = 8;
-// After a fault, which may have restarted the enclosure.
+// After the end of a fault, which may have restarted the enclosure.
 constexpr Duration reconnection_delay = 250ms;
 
 StoreGeometry draw_geometry(Random& random) {
@@ -224,8 +224,7 @@ Status run_failed_drive_episode(SimulatedArray& array, Workload& workload,
                                 Administrator& administrator, FaultInjector& injector,
                                 const StoreFaults& faults) {
   Random& random = array.get_simulation().get_random();
-  const Duration reconnection_time =
-      array.get_simulation().get_last_fault_time() + reconnection_delay;
+  const Duration reconnection_time = array.get_simulation().get_time() + reconnection_delay;
   const std::optional<EnclosureMedia> old_media =
       random.draw_percent(40) ? std::optional(array.get_enclosure().get_media()) : std::nullopt;
   workload.start();
