@@ -30,8 +30,7 @@ bool VersionTree::is_well_formed(std::span<const VersionChain> chains) {
 }
 
 std::span<const VersionChain> VersionTree::get_stored_chains() const {
-  const bool is_initial =
-      chains_.size() == 1 && chains_.front().versions == initial_versions;
+  const bool is_initial = chains_.size() == 1 && chains_.front().versions == initial_versions;
   return is_initial ? std::span<const VersionChain>() : chains_;
 }
 
