@@ -2,6 +2,7 @@
 
 import random
 import subprocess
+import time
 from contextlib import contextmanager
 
 import pytest
@@ -229,6 +230,36 @@ def test_pipe_continues_through_a_crash_on_both_arrays(source, target, slot):
         into.communicate(out.stdout.read(), timeout=120)
         assert (out.wait(), into.returncode) == (0, 0)
     assert read_volume(target, "copy", "b" if slot == "a" else "a") == expected_image
+
+
+@pytest.mark.timing
+@pytest.mark.parametrize("direction", ["export", "import"])
+def test_transfer_leaves_a_hung_controller_before_its_requests_time_out(source, direction):
+    fill_volume(source, "vol1", 96 * MIB)
+    source.run_command("snapshot", "create", "s1", "vol1")
+    data = export_snapshot(source, "s1").read_bytes()
+    volume = "vol1" if direction == "export" else "vol2"
+    owner = next(
+        entry["owner"] for entry in source.get_status()["volumes"] if entry["name"] == volume
+    )
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    operand = "vol1@s1" if direction == "export" else volume
+    with start_command(source, "snapshot", direction, operand, "-", **pipes) as process:
+        if direction == "export":
+            first_byte, remaining_input = process.stdout.read(1), None
+        else:
+            remaining_input = data[process.stdin.write(data[:MIB]) :]
+        source.inject_fault("pause", owner)
+        start_time = time.monotonic()
+        output, _ = process.communicate(remaining_input, timeout=60)
+        assert process.returncode == 0
+        # A request for 8 MiB times out after 14 s.
+        assert time.monotonic() - start_time < 10
+    if direction == "export":
+        assert Image(first_byte + output) == Image(data)
+    else:
+        partner = "b" if owner == "a" else "a"
+        assert read_volume(source, "vol2", partner) == read_volume(source, "vol1", partner)
 
 
 def test_export_fails_if_its_snapshot_is_replaced(source, tmp_path):

@@ -23,6 +23,9 @@ constexpr Duration hedge_delay = 50ms;
 constexpr Duration current_answer_timeout = 500ms;
 // A change whose outcome is unknown is retried for this long.
 constexpr Duration unknown_outcome_timeout = 30s;
+// A controller that has not answered a request for data is pinged at this interval.
+constexpr Duration ping_interval = 1s;
+constexpr Duration ping_timeout = 2s;
 constexpr Duration token_rotation_timeout = 2s;
 constexpr Duration min_poll_interval = 2ms;
 constexpr Duration max_poll_interval = 100ms;
@@ -233,6 +236,29 @@ StatusOr<Json> Client::send_change(const std::string& method, const std::string&
   }
 }
 
+bool Client::is_answering(Slot slot) const {
+  TransferGroup transfers;
+  transfers.start_request(build_request(slot, "GET", "/v1/ping"), ping_timeout);
+  const std::optional<StatusOr<HttpReply>> result = transfers.wait_for_result();
+  return result && result->ok();
+}
+
+// A slow request is not sent to the partner too, because that would add to the load that delays it.
+StatusOr<HttpReply> Client::send_data_request(const HttpRequest& request) const {
+  TransferGroup transfers;
+  const size_t data_bytes = request.body.empty() ? max_data_bytes : request.body.size();
+  transfers.start_request(request, get_request_timeout(data_bytes) + 1s);
+  while (true) {
+    if (auto result = transfers.wait_for_result(get_time() + ping_interval)) {
+      return *std::move(result);
+    }
+    if (!options_.slot && !is_answering(request.slot) && is_answering(get_partner(request.slot))) {
+      return make_error(StatusCode::kUnknown, "controller {} has stopped answering",
+                        to_string(request.slot));
+    }
+  }
+}
+
 StatusOr<std::string> Client::exchange_data(const std::string& method, const std::string& path,
                                             std::string_view body, std::atomic<Slot>& slot,
                                             Duration timeout) const {
@@ -241,10 +267,7 @@ StatusOr<std::string> Client::exchange_data(const std::string& method, const std
   for (Slot next_slot = slot;; next_slot = get_partner(next_slot)) {
     HttpRequest request = client.build_request(options_.slot.value_or(next_slot), method, path);
     request.body = body;
-    TransferGroup transfers;
-    transfers.start_request(request,
-                            get_request_timeout(body.empty() ? max_data_bytes : body.size()) + 1s);
-    StatusOr<HttpReply> reply = *transfers.wait_for_result();
+    StatusOr<HttpReply> reply = client.send_data_request(request);
     if (reply.ok() && reply->http_status == 200) {
       slot = next_slot;
       return std::move(reply->body);

@@ -71,6 +71,9 @@ class Client {
   StatusOr<HttpReply> get_current_reply(const std::string& path);
   StatusOr<Json> attempt_change(const std::string& method, const std::string& path,
                                 std::string_view body, const std::string& request_id);
+  bool is_answering(Slot slot) const;
+  // Fails before the request's timeout if its controller answers no ping, and the partner does.
+  StatusOr<HttpReply> send_data_request(const HttpRequest& request) const;
 
   Profile profile_;
   ClientOptions options_;
