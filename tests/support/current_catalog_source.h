@@ -12,6 +12,7 @@ class CurrentCatalogSource final : public CatalogSource {
     return &instance;
   }
 
+  using CatalogSource::set_space_report;
   void advance_generation() { set_access_generation(get_access_generation() + 1); }
   void confirm_config(Callback<void(Status)> on_done) override { on_done({}); }
 };

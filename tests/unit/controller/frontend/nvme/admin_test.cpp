@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "controller/frontend/nvme/target_limits.h"
+#include "support/current_catalog_source.h"
 #include "unit/controller/frontend/nvme/test_host.h"
 
 namespace dyad::nvme {
@@ -187,6 +188,38 @@ TEST_F(NvmeAdmin, ReportsThinAndWriteProtectedNamespaces) {
   EXPECT_EQ(host_.request_event(), Events{event_namespace_change});
   EXPECT_EQ(std::tuple(identify().nsfeat, identify().nawupf, identify().nsattr),
             std::tuple(0x13, 7, 1));
+}
+
+TEST_F(NvmeAdmin, NamespaceUtilizationCountsTheMappedBlocksOfAThinVolume) {
+  const auto get_used_block_count = [this](uint32_t nsid) {
+    return read_identify_data<IdentifyNamespace>(host_, IdentifyCns::namespace_data, nsid).nuse;
+  };
+  const auto report_mapped_bytes = [this](uint64_t mapped_bytes) {
+    auto report = std::make_shared<HostSpaceReport>();
+    for (const CatalogVolume& volume : target_.catalog.volumes) {
+      report->mapped_bytes_by_volume[volume.id] = mapped_bytes;
+    }
+    CurrentCatalogSource::get_instance()->set_space_report(std::move(report));
+  };
+  report_mapped_bytes(mib);
+  EXPECT_EQ(get_used_block_count(1), test_volume_bytes / sector_bytes);
+
+  for (CatalogVolume& volume : target_.catalog.volumes) {
+    volume.is_thin = true;
+  }
+  target_.apply_catalog();
+  EXPECT_EQ(get_used_block_count(1), mib / sector_bytes);
+  EXPECT_EQ(get_used_block_count(2), mib / page_bytes);
+
+  // NUSE is at most NCAP, and 0 in the ANA state Inaccessible.
+  report_mapped_bytes(test_volume_bytes + page_bytes);
+  EXPECT_EQ(get_used_block_count(1), test_volume_bytes / sector_bytes);
+  set_path_state(1, PathState::inaccessible);
+  EXPECT_EQ(get_used_block_count(1), 0);
+
+  // A volume that has no report yet counts as fully mapped.
+  CurrentCatalogSource::get_instance()->set_space_report(std::make_shared<HostSpaceReport>());
+  EXPECT_EQ(get_used_block_count(2), test_volume_bytes / page_bytes);
 }
 
 TEST_F(NvmeAdmin, RefusesASecondEventRequest) {
