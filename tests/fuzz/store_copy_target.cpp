@@ -51,4 +51,28 @@ bool fuzz_store_copy(Input& input) {
   return decoded && get_position(*decoded) == get_position(state);
 }
 
+bool fuzz_record_set(Input& input) {
+  RecordSet records;
+  for (uint32_t count = input.take_index(12); count > 0; --count) {
+    const RecordTable table{input.take_value<uint8_t>()};
+    const std::string key = qualify_key(table, std::to_string(input.take_index(20)));
+    // Most values are short, so that mutations reach the lengths and the keys.
+    const size_t value_bytes = input.take_index(32) == 0 ? 8 * kib : input.take_index(4);
+    records.apply_changes({{key, std::string(value_bytes, 'v')}});
+  }
+  std::string encoded;
+  records.visit_records([&](const KeyedRecord& record) {
+    RecordSet single;
+    single.apply_changes({{std::string(record.key), std::string(record.value)}});
+    encoded += input.mutate_message(single.encode_records(/*is_mirrored_only=*/false));
+  });
+  const StatusOr<RecordSet> decoded = RecordSet::decode_records(encoded);
+  CHECK(input.get_mutation_count() > 0 || (decoded.ok() && *decoded == records));
+  if (decoded.ok()) {
+    decoded->check_invariants();
+    CHECK(decoded->encode_records(/*is_mirrored_only=*/false) == encoded);
+  }
+  return decoded.ok();
+}
+
 }  // namespace dyad::fuzz

@@ -36,6 +36,7 @@ bool fuzz_recovery_record(Input& input);
 bool fuzz_snapshot_records(Input& input);
 bool fuzz_store_config(Input& input);
 bool fuzz_store_copy(Input& input);
+bool fuzz_record_set(Input& input);
 bool fuzz_stripe_summary(Input& input);
 
 struct Target {
@@ -71,6 +72,7 @@ constexpr std::array all_targets{Target{"applied_volumes", fuzz_applied_volumes}
                                  Target{"snapshot_records", fuzz_snapshot_records},
                                  Target{"store_config", fuzz_store_config},
                                  Target{"store_copy", fuzz_store_copy},
+                                 Target{"record_set", fuzz_record_set},
                                  Target{"stripe_summary", fuzz_stripe_summary}};
 
 }  // namespace dyad::fuzz
