@@ -31,6 +31,8 @@ matters only if the switch follows it, and any doubt is resolved by dropping the
 
 ## Evidence
 
+- Of seeds 1 to 2,500, with 52,434 faults, none failed, and seed 1582 was overloaded by 206 ms. The run as a whole failed its check of long queues, which took 33.4 s with a limit of 31.7 s.
+  That limit does not allow for a conversion's second write.
 - Without the limit on the checkpoint, 43 of 300 seeds of `dyad-sim --conversion` fail. So the seeds can see a lost write of the copy.
 - Without the reset of the cursor in `--accept-data-loss`, `test_lost_drive_costs_no_block_of_a_copy_back` gets media errors.
 - The seeds found that a rollback could erase host reservations. The controller that lowered the level compared its predicted records with the enclosure's, which had erased them, and applied that difference to the configuration.
