@@ -209,6 +209,16 @@ CommandResult Administrator::grow_pool(uint64_t drive_bytes) {
 
 CommandResult Administrator::start_scrub() { return submit_edit("scrub", dyad::start_scrub); }
 
+Administrator::OnDone Administrator::chain_callbacks(Callback<void()> on_success, OnDone on_done) {
+  return [on_success = std::move(on_success),
+          on_done = std::move(on_done)](const Status& status) mutable {
+    if (status.ok() && on_success) {
+      on_success();
+    }
+    on_done(status);
+  };
+}
+
 CommandResult Administrator::submit_edit(const std::string& description,
                                          Callback<Status(wire::ArrayConfig&)> edit,
                                          Callback<void()> on_success) {
@@ -218,13 +228,7 @@ CommandResult Administrator::submit_edit(const std::string& description,
         [edit = std::move(edit)](const ArrayView& /*view*/, wire::ArrayConfig& config) mutable {
           return edit(config);
         },
-        [on_success = std::move(on_success),
-         on_done = std::move(on_done)](const Status& status) mutable {
-          if (status.ok() && on_success) {
-            on_success();
-          }
-          on_done(status);
-        });
+        chain_callbacks(std::move(on_success), std::move(on_done)));
   });
 }
 

@@ -62,6 +62,8 @@ class Administrator {
   using OnDone = Callback<void(Status)>;
   using Command = Callback<void(ControllerNode&, OnDone)>;
 
+  // `on_success` may be empty.
+  static OnDone chain_callbacks(Callback<void()> on_success, OnDone on_done);
   CommandResult submit_command(const std::string& description, Command command);
 
   SimulatedArray& array_;

@@ -86,13 +86,7 @@ CommandResult Administrator::submit_version_command(const std::string& descripti
         controller.get_control_plane()->update_versions(
             make_version_update(std::move(mutation)),
             controller.get_process()->get_reactor(0).get_time() + version_command_timeout,
-            [on_success = std::move(on_success),
-             on_done = std::move(on_done)](const Status& status) mutable {
-              if (status.ok() && on_success) {
-                on_success();
-              }
-              on_done(status);
-            });
+            chain_callbacks(std::move(on_success), std::move(on_done)));
       });
 }
 
