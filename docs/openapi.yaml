@@ -559,6 +559,103 @@ paths:
       summary: Delete a schedule, but not its snapshots
       parameters: [{name: schedule, in: path, required: true, schema: {type: string}, example: hourly}, *key]
       responses: *deletion_responses
+  /v1/configuration:
+    get:
+      summary: Export the volumes, hosts, host groups and schedules
+      responses:
+        "200":
+          description: The JSON form of a configuration file.
+          content:
+            application/json:
+              schema: &declaration
+                type: object
+                required: [version]
+                properties:
+                  version: {const: 1}
+                  source: {type: string, description: Names the file in errors.}
+                  volumes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        lines: &key_lines {type: object, additionalProperties: {type: integer}, description: Each key's line in the source.}
+                        renamed_from: {type: string}
+                        size_bytes: {type: integer}
+                        block_bytes: {type: integer}
+                        max_iops: {type: integer}
+                        max_bytes_per_second: {type: integer}
+                  hosts:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        lines: *key_lines
+                        nqn: {type: string}
+                        iqn: {type: string}
+                        all_volumes: {enum: ["", read-write, read-only]}
+                        skip_relogin_delay: {type: boolean}
+                        requires_chap: {type: boolean}
+                        requires_dhchap: {type: boolean}
+                        volumes: &declared_names {type: array, items: {type: string}}
+                        read_only_volumes: *declared_names
+                        luns: &declared_luns {type: object, additionalProperties: {type: integer}}
+                  host_groups:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        lines: *key_lines
+                        hosts: *declared_names
+                        volumes: *declared_names
+                        read_only_volumes: *declared_names
+                        luns: *declared_luns
+                  schedules:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        lines: *key_lines
+                        volumes: *declared_names
+                        interval_seconds: {type: integer}
+                        retention_seconds: {type: integer}
+                        locked: {type: boolean}
+        default: *error
+    post:
+      summary: Make the array match a configuration, in one transaction
+      parameters:
+        - *key
+        - {name: dry_run, in: query, schema: {type: boolean}, example: true}
+        - {name: prune, in: query, schema: {type: boolean}}
+        - {name: force, in: query, schema: {type: boolean}}
+      requestBody:
+        content:
+          application/json:
+            schema: *declaration
+            example: {version: 1, volumes: [{name: declared, size_bytes: 1048576}]}
+      responses:
+        "200":
+          description: The plan. It is empty for a request that had already been applied, whose outcome is `repeated`.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  outcome: {enum: [planned, applied, unchanged, repeated]}
+                  changes: &planned_changes
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        action: {enum: [create, rename, resize, limit, update, add, map, unmap, remove, delete]}
+                        kind: {enum: [volume, host, host-group, schedule]}
+                        name: {type: string}
+                        detail: {type: string}
+                  prunable: *planned_changes
+        default: *error
   /v1/volumes/{volume}/resize:
     post:
       summary: Grow a volume

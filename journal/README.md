@@ -22,6 +22,7 @@ Why a part has its design, and which alternatives were rejected.
 - [Bounded work on a shard](decisions/bounded-work.md)
 - [Build time and the debug tier](decisions/build-time.md)
 - [Cache space and journal layout](decisions/cache-and-journal.md)
+- [Configuration files](decisions/configuration-files.md)
 - [Congestion is not failure](decisions/congestion.md)
 - [A volume converts by a copy and one switch](decisions/copy-then-switch.md)
 - [Rotating credentials without a pause](decisions/credential-rotation.md)

@@ -1,6 +1,7 @@
 #include "admin/cli/administration_commands.h"
 #include "admin/cli/array_commands.h"
 #include "admin/cli/command.h"
+#include "admin/cli/declaration_commands.h"
 #include "admin/cli/fleet_command.h"
 #include "admin/cli/monitoring_commands.h"
 #include "admin/cli/snapshot_commands.h"
@@ -21,6 +22,7 @@ void add_commands(const Command& program) {
   add_schedule_commands(program);
   add_host_commands(program);
   add_host_group_commands(program);
+  add_declaration_commands(program);
   add_drive_commands(program);
   add_pool_commands(program);
   add_controller_commands(program);

@@ -15,6 +15,7 @@ bool fuzz_backup_stream(Input& input);
 bool fuzz_block_map(Input& input);
 bool fuzz_cache_file(Input& input);
 bool fuzz_certificate(Input& input);
+bool fuzz_declaration(Input& input);
 bool fuzz_saved_cache(Input& input);
 bool fuzz_enclosure_client(Input& input);
 bool fuzz_enclosure_server(Input& input);
@@ -51,6 +52,7 @@ constexpr std::array all_targets{Target{"applied_volumes", fuzz_applied_volumes}
                                  Target{"block_map", fuzz_block_map},
                                  Target{"cache_file", fuzz_cache_file},
                                  Target{"certificate", fuzz_certificate},
+                                 Target{"declaration", fuzz_declaration},
                                  Target{"saved_cache", fuzz_saved_cache},
                                  Target{"enclosure_client", fuzz_enclosure_client},
                                  Target{"enclosure_server", fuzz_enclosure_server},

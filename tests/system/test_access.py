@@ -16,6 +16,7 @@ from lab_harness import (
 HOST_NQN = "nqn.2025-01.com.example:db1"
 LIGHT_LOAD = ("load", "rw=randrw rate_iops=200", f"--host-nqn={HOST_NQN}")
 PROVISIONING_PATHS = {
+    "/v1/configuration",
     "/v1/host-groups",
     "/v1/host-groups/*/add",
     "/v1/host-groups/*/map",

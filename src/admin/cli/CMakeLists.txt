@@ -3,6 +3,7 @@ dyad_add_module(cli DEPENDS
                 dyad_api_client
                 dyad_backup_stream
                 dyad_console
+                dyad_declaration
                 dyad_fleet
                 dyad_install
                 dyad_telemetry

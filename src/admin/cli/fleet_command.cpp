@@ -11,8 +11,10 @@
 
 #include "admin/cli/array_commands.h"
 #include "admin/cli/array_session.h"
+#include "admin/cli/declaration_commands.h"
 #include "admin/cli/fleet_console_command.h"
 #include "admin/cli/fleet_summary.h"
+#include "admin/cli/inventory_selection.h"
 #include "admin/cli/option_set.h"
 #include "admin/fleet/runner.h"
 #include "common/base/file.h"
@@ -280,9 +282,7 @@ OptionSet<Options> add_rollout_options(const Command& command, const Options& de
 void set_rollout_action(const Command& command, Options defaults, Preparation prepare) {
   const char* user_name = std::getenv("USER");
   defaults.operator_name = user_name != nullptr ? user_name : "";
-  const auto& only_names = command.add_list("--only", "Limit it to this array; repeatable");
-  const auto& excluded_names = command.add_list("--exclude", "Leave out this array; repeatable");
-  const std::string& inventory_path = add_inventory_option(command);
+  const InventorySelection selection(command, add_inventory_option(command));
   const OptionSet option_set = add_rollout_options(command, defaults);
   const bool* is_dry_run = nullptr;
   const std::string* report_path = nullptr;
@@ -292,11 +292,9 @@ void set_rollout_action(const Command& command, Options defaults, Preparation pr
     report_path = &command.add_option(
         "--report", "Write the report to PATH.json and PATH.html (default: fleet-OPERATION-TIME)");
   }
-  command.set_action([=, &inventory_path, &only_names, &excluded_names,
-                      prepare = std::move(prepare)](const GlobalOptions& global) {
+  command.set_action([=, prepare = std::move(prepare)](const GlobalOptions& global) {
     ASSIGN_OR_RETURN(Options options, option_set.read_options(defaults));
-    ASSIGN_OR_RETURN(fleet::Inventory inventory, fleet::load_inventory(inventory_path));
-    RETURN_IF_ERROR(fleet::select_arrays(only_names, excluded_names, inventory));
+    ASSIGN_OR_RETURN(fleet::Inventory inventory, selection.load_arrays());
     fleet::FleetClient client(std::move(inventory));
     ASSIGN_OR_RETURN(const std::string image, prepare(client, options));
     if (is_dry_run != nullptr && *is_dry_run) {
@@ -367,6 +365,9 @@ void add_fleet_commands(const Command& program) {
   });
   const Command console = parent.add_subcommand("console", "Serve a web page with all arrays");
   set_fleet_console_action(console, add_inventory_option(console));
+  const Command apply =
+      parent.add_subcommand("apply", "Make each array match a configuration file");
+  set_fleet_apply_action(apply, add_inventory_option(apply));
   set_image_action(parent.add_subcommand("check", "Stage an image everywhere, and list obstacles"),
                    fleet::Scope::check);
   set_image_action(parent.add_subcommand("upgrade", "Install an image on a canary, then in waves"),

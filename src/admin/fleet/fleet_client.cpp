@@ -22,7 +22,7 @@ using api::Json;
 
 // A controller that is booting gives no current answer, so a query is repeated for this long.
 constexpr Duration query_timeout = 1s;
-constexpr size_t max_status_thread_count = 128;
+constexpr size_t max_visit_thread_count = 128;
 
 StatusOr<api::Client> create_client(const InventoryEntry& entry) {
   ASSIGN_OR_RETURN(Profile profile, load_profile(entry.profile_path));
@@ -142,9 +142,26 @@ FleetClient::FleetClient(Inventory inventory) : inventory_(std::move(inventory))
   }
 }
 
-StatusOr<Json> FleetClient::get_status(size_t array_index) {
+void FleetClient::visit_arrays(absl::FunctionRef<void(size_t)> visit) const {
+  std::atomic<size_t> next_index = 0;
+  std::vector<std::jthread> threads(std::min(inventory_.size(), max_visit_thread_count));
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (size_t index = next_index++; index < inventory_.size(); index = next_index++) {
+        visit(index);
+      }
+    });
+  }
+}
+
+StatusOr<api::Client*> FleetClient::get_client(size_t array_index) {
   RETURN_IF_ERROR(clients_[array_index].status());
-  ASSIGN_OR_RETURN(Json status, clients_[array_index]->get_document("/v1/status"));
+  return &*clients_[array_index];
+}
+
+StatusOr<Json> FleetClient::get_status(size_t array_index) {
+  ASSIGN_OR_RETURN(api::Client * client, get_client(array_index));
+  ASSIGN_OR_RETURN(Json status, client->get_document("/v1/status"));
   RETURN_IF_ERROR(parse_snapshot(status).status());
   return status;
 }
@@ -182,17 +199,9 @@ Reply FleetClient::execute_request(size_t array_index, const Request& request,
 Json query_fleet_status(FleetClient& client) {
   const Inventory& inventory = client.get_inventory();
   Json::array_t documents(inventory.size());
-  std::atomic<size_t> next_index = 0;
-  const auto query_arrays = [&] {
-    for (size_t index = next_index++; index < inventory.size(); index = next_index++) {
-      documents[index] = describe_array(inventory[index], client.get_status(index));
-    }
-  };
-  std::vector<std::jthread> threads(std::min(inventory.size(), max_status_thread_count));
-  for (std::jthread& thread : threads) {
-    thread = std::jthread(query_arrays);
-  }
-  threads.clear();
+  client.visit_arrays([&](size_t index) {
+    documents[index] = describe_array(inventory[index], client.get_status(index));
+  });
   return {{"arrays", std::move(documents)}};
 }
 

@@ -13,6 +13,10 @@ class FleetClient {
 
   const Inventory& get_inventory() const { return inventory_; }
 
+  // Calls `visit` with each array's index, on several threads.
+  void visit_arrays(absl::FunctionRef<void(size_t)> visit) const;
+  // Fails if the array's profile is invalid.
+  StatusOr<api::Client*> get_client(size_t array_index);
   StatusOr<api::Json> get_status(size_t array_index);
   // Rejoins the controllers that an interrupted package step has left drained. After a failure,
   // the rollout reports that array's drained controller.

@@ -177,7 +177,8 @@ Status check_no_lun_reuse(const wire::ArrayConfig& before, const wire::ArrayConf
                           const wire::LunHistory& history) {
   const wire::HostConfig& previous_host = get_iscsi_host(before, history.iqn());
   const wire::HostConfig& host = get_iscsi_host(after, history.iqn());
-  if (!may_gain_reserved_lun(after, previous_host, host)) {
+  const bool has_several_new_volumes = after.volumes_size() > before.volumes_size() + 1;
+  if (!has_several_new_volumes && !may_gain_reserved_lun(after, previous_host, host)) {
     return {};
   }
   const std::map<VolumeId, uint32_t> previous_luns = list_luns(before, previous_host);
@@ -207,7 +208,7 @@ Status check_no_nsid_reuse(const wire::ArrayConfig& before, const wire::ArrayCon
   // An undeleted volume takes its own NSID back.
   if (after.released_nsids_size() < nsids.size() &&
       after.last_volume_id() > before.last_volume_id() &&
-      std::cmp_less_equal(nsids.size(), recent_release_count) &&
+      std::cmp_less(after.released_nsids_size(), recent_release_count) &&
       std::ranges::any_of(after.hosts(), has_nqn)) {
     return make_error(StatusCode::kFailedPrecondition,
                       "every free NSID belonged to a recently deleted volume, whose queued writes "

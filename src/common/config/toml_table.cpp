@@ -1,6 +1,7 @@
 #include "common/config/toml_table.h"
 
 #include <absl/strings/str_join.h>
+#include <iconv.h>
 #include <toml++/toml.h>
 
 #include <filesystem>
@@ -26,6 +27,31 @@ std::vector<const toml::node*> list_elements(const toml::node* node) {
     elements.push_back(node);
   }
   return elements;
+}
+
+// Windows PowerShell redirects output as UTF-16. Without a BOM, a zero byte shows that encoding,
+// because a TOML file begins with an ASCII character. toml++ skips the converted BOM.
+StatusOr<std::string> convert_to_utf8(std::string text, const std::string& path) {
+  const bool is_little_endian = text.starts_with("\xff\xfe") || text.find('\0') == 1;
+  if (!is_little_endian && !text.starts_with("\xfe\xff") && !text.starts_with('\0')) {
+    return text;
+  }
+  iconv_t converter = ::iconv_open("UTF-8", is_little_endian ? "UTF-16LE" : "UTF-16BE");
+  if (reinterpret_cast<intptr_t>(converter) == -1) {
+    return make_errno_error(fmt::format("cannot convert {} from UTF-16", path));
+  }
+  std::string result(2 * text.size(), '\0');
+  char* input = text.data();
+  char* output = result.data();
+  size_t input_bytes = text.size();
+  size_t output_bytes = result.size();
+  ::iconv(converter, &input, &input_bytes, &output, &output_bytes);
+  ::iconv_close(converter);
+  result.resize(result.size() - output_bytes);
+  if (input_bytes > 0) {
+    return make_input_error("{}:{}: invalid UTF-16", path, std::ranges::count(result, '\n') + 1);
+  }
+  return result;
 }
 
 }  // namespace
@@ -79,9 +105,10 @@ StatusOr<TomlTable> TomlTable::load(const std::string& path) {
 StatusOr<TomlTable> TomlTable::parse(std::string_view text, const std::string& path) {
   auto document = std::make_shared<Document>();
   document->path = path;
+  ASSIGN_OR_RETURN(const std::string utf8_text, convert_to_utf8(std::string(text), path));
   try {
     document->directory = std::filesystem::absolute(path).parent_path();
-    document->root = toml::parse(text);
+    document->root = toml::parse(utf8_text);
   } catch (const toml::parse_error& error) {
     return make_input_error("{}:{}: {}", path, error.source().begin.line, error.description());
   } catch (const std::filesystem::filesystem_error& error) {
@@ -93,6 +120,14 @@ StatusOr<TomlTable> TomlTable::parse(std::string_view text, const std::string& p
 
 bool TomlTable::contains(std::string_view key) const {
   return document_->find_value(table_index_, key, false) != nullptr;
+}
+
+std::map<std::string, uint64_t> TomlTable::list_key_lines() const {
+  std::map<std::string, uint64_t> lines;
+  for (const auto& [key, value] : *document_->tables[table_index_].table) {
+    lines.emplace_hint(lines.end(), key.str(), key.source().begin.line);
+  }
+  return lines;
 }
 
 bool TomlTable::get_bool(std::string_view key, Default<bool> default_value) const {

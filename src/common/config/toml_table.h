@@ -8,6 +8,7 @@
 // returns a placeholder, so no result may be used before validate() succeeds.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -27,10 +28,12 @@ class TomlTable {
   using Default = const std::optional<T>&;
 
   static StatusOr<TomlTable> load(const std::string& path);
-  // `path` names the file in errors, and is the base of relative paths.
+  // `text` is UTF-8 or UTF-16. `path` names the file in errors, and is the base of relative paths.
   static StatusOr<TomlTable> parse(std::string_view text, const std::string& path);
 
   bool contains(std::string_view key) const;
+  // Returns each key of this table with its line.
+  std::map<std::string, uint64_t> list_key_lines() const;
 
   bool get_bool(std::string_view key, Default<bool> default_value = {}) const;
   uint64_t get_integer(std::string_view key, uint64_t min, uint64_t max,

@@ -24,4 +24,9 @@ StatusOr<DhchapSecret> parse_dhchap_secret(std::string_view text) {
   return DhchapSecret{.transformation = static_cast<HashId>(rest[0] - '0'), .key = key};
 }
 
+std::string format_dhchap_secret(const std::string& key) {
+  const std::string checksum(view_text(view_struct(compute_crc32(view_bytes(key)))));
+  return fmt::format("DHHC-1:00:{}:", absl::Base64Escape(key + checksum));
+}
+
 }  // namespace dyad::nvme

@@ -28,6 +28,8 @@ struct DhchapSecret {
 
 // Parses the output of `nvme gen-dhchap-key`. An error never quotes `text`.
 StatusOr<DhchapSecret> parse_dhchap_secret(std::string_view text);
+// The inverse, for a key without a transformation.
+std::string format_dhchap_secret(const std::string& key);
 
 // AUTH_TYPE in the low byte, and AUTH_ID in the high byte.
 enum class AuthMessage : uint16_t {

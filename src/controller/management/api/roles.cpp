@@ -19,6 +19,7 @@ constexpr auto role_rules = std::to_array<RoleRule>({
     {"GET", "/v1/audit", Role::read_only},
     {"GET", "/v1/audit/forwarding", Role::read_only},
     {"GET", "/v1/certificate", Role::read_only},
+    {"GET", "/v1/configuration", Role::read_only},
     {"GET", "/v1/controllers/*", Role::read_only},
     {"GET", "/v1/deleted-volumes", Role::read_only},
     {"GET", "/v1/drives", Role::read_only},
@@ -48,6 +49,7 @@ constexpr auto role_rules = std::to_array<RoleRule>({
     {"GET", "/v1/volumes/*/reservations", Role::read_only},
     {"GET", "/v1/volumes/*/snapshots", Role::read_only},
 
+    {"POST", "/v1/configuration", Role::provisioner},  // Its handler checks each planned change.
     {"POST", "/v1/host-groups", Role::provisioner},
     {"POST", "/v1/host-groups/*/add", Role::provisioner},
     {"POST", "/v1/host-groups/*/map", Role::provisioner},

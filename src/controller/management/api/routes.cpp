@@ -28,6 +28,7 @@ std::vector<std::span<const Route>> list_route_tables() {
       get_snapshot_routes(),
       get_export_routes(),
       get_import_routes(),
+      get_declaration_routes(),
   };
 }
 

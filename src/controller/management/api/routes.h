@@ -40,6 +40,7 @@ std::span<const Route> get_export_routes();
 std::span<const Route> get_import_routes();
 std::span<const Route> get_host_routes();
 std::span<const Route> get_host_group_routes();
+std::span<const Route> get_declaration_routes();
 std::span<const Route> get_console_routes();
 std::span<const Route> get_telemetry_routes();
 std::span<const Route> get_upgrade_routes();
