@@ -191,3 +191,11 @@ def test_upgrade_can_be_paused_resumed_activated_and_rolled_back(lab):
 
     lab.run_command("upgrade", "rollback", "--wait")
     assert get_firmware_versions(lab) == [old_version, old_version]
+
+
+def test_status_shows_the_iqn_and_the_iscsi_portals(lab):
+    lab.create()
+    status = lab.get_status()
+    first, second = (",".join(entry["iscsi_portals"]) for entry in status["controllers"])
+    expected = f"iqn: {status['iqn']}\n    iscsi: a at {first}; b at {second}\n"
+    assert expected in lab.run_command("status").stdout

@@ -199,6 +199,22 @@ def test_metrics_pass_the_linter_and_include_all_that_the_rules_and_the_manual_n
     assert set(re.findall(r"dyad_\w+", documents)) - set(re.findall(r"dyad_\w+", text)) == set()
 
 
+def test_each_dashboard_query_has_a_result_with_the_labels_of_its_legend(lab, tmp_path):
+    lab.create()
+    dashboard = json.loads((SOURCE_DIRECTORY / "monitoring/dyad-dashboard.json").read_text())
+    targets = [target for panel in dashboard["panels"] for target in panel["targets"]]
+    with (
+        run_prometheus(lab, tmp_path / "prometheus") as wait_for_result,
+        lab.run_load("load", "rw=randrw bs=4k rate_iops=200 filename=vol1"),
+    ):
+        metric, label = re.findall(r"\w+", dashboard["templating"]["list"][1]["query"])[1:]
+        array_name = wait_for_result(metric)[0]["metric"][label]
+        for target in targets:
+            query = target["expr"].replace("$array", array_name).replace("$__rate_interval", "1m")
+            label_names = set(re.findall(r"{{(\w+)}}", target["legendFormat"]))
+            assert label_names == set(wait_for_result(query)[0]["metric"]), query
+
+
 def test_prometheus_sees_the_load_and_alerts_on_a_takeover(lab, tmp_path):
     lab.create()
     with (

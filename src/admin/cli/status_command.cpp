@@ -133,6 +133,20 @@ std::string summarize_portal_takeover(const Json& controllers) {
   return parts.empty() ? readiness : absl::StrJoin(parts, "; ");
 }
 
+// Returns no line for an array without iSCSI portals. Release 1.0.0 sends neither member.
+std::string format_iscsi_target(const Json& status) {
+  std::vector<std::string> parts;
+  for (const Json& controller : status.at("controllers")) {
+    if (!controller.value("iscsi_portals", Json()).empty()) {
+      parts.push_back(fmt::format("{} at {}", format_member(controller, "slot"),
+                                  format_member(controller, "iscsi_portals")));
+    }
+  }
+  return parts.empty() ? ""
+                       : format_line("iqn", format_member(status, "iqn")) +
+                             format_line("iscsi", absl::StrJoin(parts, "; "));
+}
+
 std::string summarize_space(const Json& status) {
   if (has_feature(status.value("format_level", 0U), Feature::store)) {
     return summarize_pool(status.at("pool"));
@@ -158,7 +172,7 @@ std::string format_status(const Json& status) {
                      summarize_copy(status.value(Json::json_pointer("/pool/rebuild"), Json()))) +
          format_line("convert", summarize_conversion(
                                     status.value(Json::json_pointer("/pool/conversion"), Json()))) +
-         format_line("nqn", format_member(status, "nqn")) +
+         format_line("nqn", format_member(status, "nqn")) + format_iscsi_target(status) +
          format_line("volumes", summarize_volumes(status.at("volumes"))) +
          format_line("hosts", summarize_hosts(status.at("hosts"))) +
          format_line("io", summarize_io(status.value("io", Json()))) +
