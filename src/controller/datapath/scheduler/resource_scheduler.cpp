@@ -87,9 +87,11 @@ bool ResourceScheduler::tick(const SchedulerSample& sample, TimePoint now) {
   written_.publish_count(sample.written_record_count * page_bytes, elapsed);
   released_.publish_count(sample.released_record_count * page_bytes, elapsed);
   // Frames return in large steps, so the rate follows the records written. The releases add the
-  // partner's destage.
+  // partner's destage. A destage that yields could free more, and does so once bulk writes have
+  // filled the cache.
   destage_bytes_per_second_ =
-      std::max(written_.get_bytes_per_second(), released_.get_bytes_per_second());
+      std::max({written_.get_bytes_per_second(), released_.get_bytes_per_second(),
+                sample.is_destage_yielding ? destage_bytes_per_second_ : 0});
   small_writes_.publish_count(small_write_bytes_, elapsed);
   const bool has_read_probe =
       read_probe_.get_in_flight_bytes() > 0 && now - read_probe_time_ < small_request_retention;

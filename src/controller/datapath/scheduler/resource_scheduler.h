@@ -34,7 +34,8 @@ struct SchedulerSample {
   // The longest wait of a small write for the core, the mirror link or the drives.
   Duration small_write_wait{};
   bool is_journaling = false;
-  bool is_destage_urgent = false;  // Data has a single copy, or a journal is short of space.
+  bool is_destage_urgent = false;    // Data has a single copy, or a journal is short of space.
+  bool is_destage_yielding = false;  // See DestageScheduler::must_yield.
 };
 
 class ResourceScheduler {

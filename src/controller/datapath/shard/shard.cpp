@@ -433,7 +433,8 @@ SchedulerSample Shard::sample_volumes(bool has_single_copy_data, TimePoint now) 
       .written_record_count = context_.destage.get_written_record_count(),
       .released_record_count = context_.cache.released_record_count,
       .drive_cost = partition_storage_.get_drive_cost(),
-      .is_destage_urgent = has_single_copy_data || context_.destage.is_journal_space_urgent()};
+      .is_destage_urgent = has_single_copy_data || context_.destage.is_journal_space_urgent(),
+      .is_destage_yielding = context_.destage.must_yield()};
   for (const auto& volume : volumes_) {
     const VolumeOwner* owner = volume->get_owner();
     if (owner != nullptr && owner->is_accepting_requests()) {

@@ -49,7 +49,7 @@ class WriteWindow {
  private:
   // If the drives slow down, nothing is freed until the windows of all partitions have been
   // written.
-  static constexpr size_t windows_per_cache = 6;
+  static constexpr size_t windows_per_cache = 24;
   // The summary takes one page of so many rows.
   static constexpr size_t min_row_count = 4;
 

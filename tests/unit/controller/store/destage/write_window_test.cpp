@@ -18,9 +18,9 @@ size_t measure_window(uint64_t cache_page_count) {
   return page_count;
 }
 
-TEST(WriteWindow, GrowsToThreeBatchesOrASixthOfTheCache) {
+TEST(WriteWindow, GrowsToThreeBatchesOrA24thOfTheCache) {
   EXPECT_EQ(measure_window(100'000), 3 * 636);
-  EXPECT_NEAR(measure_window(1200), 200, 10);
+  EXPECT_NEAR(measure_window(4800), 200, 10);
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ void write_unreadable_record(ModelArray& array, ModelArray::Volume& volume, uint
 
 TEST(PartitionDestage, FillsStripesWithTheRecordsOfSeveralVolumes) {
   constexpr uint64_t stripe_page_count = 636;
-  ModelArray array(1, {.geometry = wide_geometry, .cache_frame_count = 4096});
+  ModelArray array(1, {.geometry = wide_geometry, .cache_frame_count = 16384});
   for (int count = 0; count < 7; ++count) {
     ASSERT_TRUE(array.fill_volume(array.create_volume(2 * stripe_page_count / 7)));
   }

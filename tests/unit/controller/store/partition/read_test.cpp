@@ -35,7 +35,7 @@ class PartitionRead : public testing::Test {
 };
 
 TEST_F(PartitionRead, TakesOneCommandForEachColumnOfConsecutivePages) {
-  start_array({.geometry = wide_geometry, .cache_frame_count = 2048}, 256);
+  start_array({.geometry = wide_geometry, .cache_frame_count = 8192}, 256);
   ASSERT_TRUE(array_->verify_volumes());
   EXPECT_LE(array_->get_drives().get_traffic(DriveCause::host_read).read_count, 14U);
   EXPECT_EQ(array_->get_drives().get_traffic(DriveCause::host_read).read_bytes, 256 * page_bytes);
