@@ -59,9 +59,8 @@ bool DestageScheduler::tick(TimePoint now, CachePressure pressure,
   if (totals_.late_journal_shard_count > 0) {
     yield_end_time_ = now + min_yield_duration;
   }
-  is_any_journal_late_ = now < yield_end_time_;
-  must_yield_ =
-      is_any_journal_late_ && !is_nearly_full && journal_pressure < JournalPressure::over_half_full;
+  must_yield_ = now < yield_end_time_ && !is_nearly_full &&
+                journal_pressure < JournalPressure::over_half_full;
 
   bool is_dirty = false;
   selected_.clear();

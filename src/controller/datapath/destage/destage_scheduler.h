@@ -57,8 +57,6 @@ class DestageScheduler {
   // The rest is for the destagers.
   void add_destager(Destager& destager) { destagers_.push_back(&destager); }
   void remove_destager(Destager& destager);
-  // Returns whether a journal of the controller is late, or has just been.
-  bool is_any_journal_late() const { return is_any_journal_late_; }
   // Returns whether destage may take only a small share of the drives: some shard's journal is
   // late, and space is not short.
   bool must_yield() const { return must_yield_; }
@@ -93,7 +91,6 @@ class DestageScheduler {
   bool is_journal_late_ = false;
   JournalPressure journal_pressure_ = JournalPressure::low;  // It is low without urgent records.
   TimePoint yield_end_time_ = TimePoint::min();
-  bool is_any_journal_late_ = false;
   bool must_yield_ = false;
   bool may_submit_ = false;
 };

@@ -47,7 +47,6 @@ class PartitionDestager final : public Destager {
   void follow_assignment() { checkpointer_.check_deletions(); }
   // All records are then urgent, since only destage shows which blocks they have replaced.
   void set_space_short(bool is_short) { is_space_short_ = is_short; }
-  bool is_any_journal_late() const { return scheduler_.is_any_journal_late(); }
   // See DestageDemand::is_journal_late.
   void set_journal_late(bool is_late) { is_journal_late_ = is_late; }
 

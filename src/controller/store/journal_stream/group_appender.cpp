@@ -140,11 +140,6 @@ bool GroupAppender::defer_short_group(TimePoint now) {
   return is_deferred;
 }
 
-// Deferred groups are few, so only their bytes are scarce.
-uint32_t GroupAppender::get_command_cost_bytes() const {
-  return is_bandwidth_short_ ? 0 : segments_.options.command_cost_bytes;
-}
-
 bool GroupAppender::is_group_due(TimePoint now) {
   if (requests_.empty() && source_queue_.empty()) {
     return false;
@@ -219,7 +214,8 @@ void GroupAppender::submit_group(PayloadRequest* request) {
   group.request = request;
   group.contents.reset();
   if (request != nullptr) {
-    group.image.reset(columns_->allocate_group(request->payload.size(), get_command_cost_bytes()));
+    group.image.reset(
+        columns_->allocate_group(request->payload.size(), segments_.options.command_cost_bytes));
     group.image.write_payload(0, request->payload);
     group.listed = {group.image.get_location(),
                     std::string(view_text(request->payload.first(request->listing_bytes)))};
@@ -265,8 +261,8 @@ void GroupAppender::encode_records(Group& group) {
     group.listed = selection.encode_records(group.image, &payload);
     group.contents = payload.write_summary(open_layout_, open_summaries_);
   } else {
-    group.image.reset(
-        columns_->allocate_group(selection.get_payload_bytes(), get_command_cost_bytes()));
+    group.image.reset(columns_->allocate_group(selection.get_payload_bytes(),
+                                               segments_.options.command_cost_bytes));
     group.listed = selection.encode_records(group.image, nullptr);
   }
 }

@@ -77,7 +77,6 @@ class GroupAppender {
   void enqueue_source(RecordSource& source);
   void state_idle_commits();
   void submit_groups();
-  uint32_t get_command_cost_bytes() const;
   bool is_group_due(TimePoint now);
   // Returns whether the next group should wait for more records, and starts the timer if so.
   bool defer_short_group(TimePoint now);

@@ -330,12 +330,11 @@ void PartitionStore::run_tick() {
   space_.update_plan();
   destager_.set_journal_late(journal_.is_writing() && context_.jobs.has_write_backlog());
   journal_.set_destage_busy(destager_.is_controller_destaging_single_copies());
-  const bool is_destage_starved = starvation_detector_.add_sample(
+  journal_.set_bandwidth_short(starvation_detector_.add_sample(
       {.time = context_.reactor.get_time(),
        .is_waiting_for_drives = destager_.has_urgent_records() && destager_.has_batches_in_flight(),
        .journaled_count = journal_.get_statistics().record_count,
-       .destaged_count = destager_.get_statistics().inserted_page_count});
-  journal_.set_bandwidth_short(is_destage_starved || destager_.is_any_journal_late());
+       .destaged_count = destager_.get_statistics().inserted_page_count}));
 }
 
 void PartitionStore::follow_assignment(PartitionAssignment assignment) {
