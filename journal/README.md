@@ -322,6 +322,7 @@ The symptom, cause and fix of each defect.
 - [An outage of a table copy's drive hid a lost block from a rollback](bugs/second-copy-outage-hides-lost-block.md)
 - [A sector write lost its neighbors in a drive outage](bugs/sector-write-loses-neighbors.md)
 - [A stopped portal service releases unreachable addresses](bugs/service-stop-releases-unreachable-addresses.md)
+- [Small writes fall behind on slow drives at format level 4](bugs/short-groups-on-slow-drives.md)
 - [An interrupted destage of a short last block is reported as a loss](bugs/short-last-block-lacks-intent.md)
 - [A shutdown after a takeover never ended](bugs/shutdown-after-takeover-never-ends.md)
 - [Controllers booted again after a shutdown](bugs/shutdown-restarts-after-failed-save.md)
