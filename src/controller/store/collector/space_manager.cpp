@@ -78,6 +78,9 @@ void SpaceManager::update_plan() {
   collector_.get_job().set_awaited(
       (needs_headroom() && (plan_.headroom_page_count < plan_.min_headroom_page_count)) ||
       table_.is_evacuating() || get_min_fill() > default_min_fill);
+  // A flush writes a tree's levels one after another. Each would queue behind the collector's
+  // stripes, while the cache and the round wait for the flush.
+  parts_.map_writer.set_urgent(needs_headroom());
   update_reserves();
   if (context_.assignment.may_grow || !is_exhausted() ||
       plan_.headroom_page_count >= plan_.min_headroom_page_count) {

@@ -91,7 +91,8 @@ class EnclosureDrives final : public StoreDrives {
   };
 
   Connection& get_connection(const Entry& entry) {
-    return is_foreground(entry.command.cause) ? foreground_ : background_;
+    return entry.command.is_urgent || is_foreground(entry.command.cause) ? foreground_
+                                                                         : background_;
   }
   // Returns false if the command must wait.
   bool send_command(CommandId id);

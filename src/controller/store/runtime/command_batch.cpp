@@ -41,6 +41,7 @@ uint32_t CommandBatch::advance_marker(uint64_t marker) {
 uint32_t CommandBatch::submit(StoreCommand command) {
   const auto index = static_cast<uint32_t>(commands_.size());
   command.cause = cause_;
+  command.is_urgent = is_urgent_;
   commands_.push_back({.id = context_.drives.submit(command, *this, index)});
   ++pending_count_;
   return index;

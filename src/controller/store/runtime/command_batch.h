@@ -19,6 +19,9 @@ class CommandBatch : private StoreCommandHandler {
   CommandBatch& operator=(const CommandBatch&) = delete;
   ~CommandBatch() override;
 
+  // Gives the later commands foreground priority, whatever their cause.
+  void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
+
   uint32_t read(const DriveRange& range, MutableBytes destination);
   uint32_t write(const DriveRange& range, Bytes source);
   uint32_t deallocate(const DriveRange& range);
@@ -57,6 +60,7 @@ class CommandBatch : private StoreCommandHandler {
   StoreContext& context_;
   const DriveCause cause_;
   const LateReads late_reads_;
+  bool is_urgent_ = false;
   absl::InlinedVector<Entry, max_column_count> commands_;
   uint32_t pending_count_ = 0;
   uint32_t failed_count_ = 0;

@@ -74,6 +74,7 @@ struct StoreCommand {
   MutableBytes destination;
   Bytes source;
   uint64_t marker = 0;
+  bool is_urgent = false;  // It has foreground priority, whatever its cause.
 
   bool uses_drive() const { return kind <= Kind::deallocate; }
 };

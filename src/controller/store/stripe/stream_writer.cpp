@@ -9,6 +9,9 @@
 namespace dyad {
 namespace {
 
+// Larger batches would delay hosts' reads.
+constexpr size_t max_urgent_page_count = 32;
+
 // It bounds the buffers and the drive commands of a batch of any size.
 constexpr size_t max_batch_stripe_count = 4;
 
@@ -159,6 +162,7 @@ Task<> StreamWriter::write_stripe(PageBatch& batch, PageSpan pages,
   const StripeImage image(segment.layout, shape, batch, pages, segment.summaries);
   const BlockPointer last_summary = segment.summaries[0];
   CommandBatch commands(context_, cause_);
+  commands.set_urgent(is_urgent_ && batch.size() <= max_urgent_page_count);
   for (uint32_t column = 0; column < segment.layout.get_column_count(); ++column) {
     commands.write(
         segment.layout.get_range(context_.get_geometry(), column, shape.first_row * page_bytes,

@@ -26,6 +26,9 @@ class StreamWriter final : public PageWriter {
   StreamWriter(StoreContext& context, SegmentPool& pool, StreamKind stream, DriveCause cause)
       : context_(context), pool_(pool), stream_(stream), cause_(cause) {}
 
+  // Gives small batches foreground priority.
+  void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
+
   size_t get_stripe_page_count() const override;
   Task<> write_batch(PageBatch& batch) override;
 
@@ -60,6 +63,7 @@ class StreamWriter final : public PageWriter {
   SegmentPool& pool_;
   const StreamKind stream_;
   const DriveCause cause_;
+  bool is_urgent_ = false;
   std::shared_ptr<OpenSegment> segment_;  // It has room for a stripe, and none has failed.
   bool is_allocating_ = false;
   uint32_t failed_segment_count_ = 0;  // Since a stripe last counted.
