@@ -66,3 +66,17 @@ overloaded and 6 degraded, where a run allows 4. Long queues took 46% of their m
 | 139695 | A rebuild does not end within 20 s, in a small pool of 12 devices with 10 + 2 columns. Not diagnosed further |
 
 At that rate, CTest's 1,500 seeds fail for about 45% of the commits that change level 4's timing.
+
+## With snapshots
+
+Since then, two of five seeds take snapshots, and the product changed between the batches. **The rate of missed pause limits has not fallen.** No seed lost data.
+
+| First seed | Seeds, about | Missed a pause limit | Other failures, since fixed |
+|---|---|---|---|
+| 172001 | 5,100 | 4 | 4 were refused a write after their full pool had been emptied |
+| 180001 | 4,100 | 6 | 1 sent a command before the enclosure's connections were back |
+
+In most of the ten, other writes complete throughout, while hosts reset their paths and repeat commands (KI-42). Several have a TCP window of 6 KiB.
+In 173550, the search for a root never ends behind that window and a delay of 46 ms. In 181031, no write completes for 750 ms, which is not diagnosed.
+
+Foreground priority for every small write of the map made 8 of CTest's 1,500 seeds overloaded instead of 4, and one failed. So the map has it only while the collector lacks headroom.
