@@ -1,5 +1,7 @@
 #include "common/config/luns.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "common/base/limits.h"
@@ -352,11 +354,22 @@ Status validate_luns(const wire::ArrayConfig& config, const wire::HostConfig& ho
   if (host.luns().empty()) {
     return {};
   }
+  // It runs for each host in each transaction, where list_luns would allocate 262,144 nodes.
+  absl::flat_hash_map<VolumeId, uint32_t> assigned_luns(host.luns_size());
+  for (const wire::LunAssignment& assignment : host.luns()) {
+    assigned_luns[assignment.volume_id()] = assignment.lun();
+  }
   LunSet used_luns;
-  for (const auto& [volume_id, lun] : list_luns(config, host)) {
+  for (const wire::VolumeConfig& volume : config.volumes()) {
+    if (!is_volume_mapped(host, volume.id())) {
+      continue;
+    }
+    const auto assigned = assigned_luns.find(volume.id());
+    const uint32_t lun =
+        assigned != assigned_luns.end() ? assigned->second : get_default_lun(volume);
     if (lun >= used_luns.size() || used_luns[lun]) {
       return make_input_error("lun={} of volume_id={} is out of range or used twice", lun,
-                              volume_id);
+                              volume.id());
     }
     used_luns.set(lun);
   }

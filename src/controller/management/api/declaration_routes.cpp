@@ -30,6 +30,7 @@ struct ApplyRequest {
 };
 
 // The mutation shares it with the handler, which reads it only after the mutation's last run.
+// The handler then frees the plan and the declaration, or the control thread might have to.
 struct ApplyAttempt {
   std::shared_ptr<const wire::ArrayConfig> base_config;
   StatusOr<DeclarationPlan> plan;
@@ -129,7 +130,8 @@ StatusOr<Json> attempt_apply(RequestContext& context,
   if (attempt->is_repeated || !attempt->plan.ok()) {
     return describe_plan({}, "repeated");
   }
-  return describe_plan(*attempt->plan, attempt->plan->changes.empty() ? "unchanged" : "applied");
+  const DeclarationPlan plan = *std::move(attempt->plan);
+  return describe_plan(plan, plan.changes.empty() ? "unchanged" : "applied");
 }
 
 StatusOr<Json> handle_apply_declaration(RequestContext& context, const std::string&) {
@@ -157,6 +159,9 @@ StatusOr<Json> handle_apply_declaration(RequestContext& context, const std::stri
   // The request's deadline ends the loop, with another error.
   while (true) {
     StatusOr<Json> result = attempt_apply(context, request);
+    if (result.ok()) {
+      request->declaration = {};
+    }
     if (get_message(result.status()) != outdated_plan_message) {
       return result;
     }
