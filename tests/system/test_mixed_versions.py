@@ -144,7 +144,9 @@ def test_objects_of_one_version_are_changed_and_deleted_by_the_other(lab):
         read_history = lab.run_job(f"{name}-read", f"rw=read bs=64k filename={name}")
         run_program(DYAD, "check", history, read_history)
         lab.run_command("host", "unmap", name, name)
-        lab.run_command("volume", "delete", name, "--force")
+        # Level 4 retains a converted volume otherwise, and that refuses the rollback.
+        flags = ["--now"] if name == "activate" else []
+        lab.run_command("volume", "delete", name, "--force", *flags)
         lab.run_command("host", "remove", name)
 
     lab.create(firmware=PREVIOUS_IMAGE, format_level=1, **ARRAY_OPTIONS)
