@@ -108,7 +108,10 @@ std::string describe_possible_loss(const ArrayView& view, const wire::VolumeConf
   return describe_lost_writes(view, volume) +
          (is_in_store(volume) ? " Any block of the volume can be among them, and 'dyad volume "
                                 "lost-blocks' cannot list them."
-                              : "");
+                              : "") +
+         (volume.snapshot_count() > 0
+              ? " Its latest snapshots may lack the same writes, and nothing marks them."
+              : "");
 }
 
 // A listed cache that is only damaged loses less than a blank one.
