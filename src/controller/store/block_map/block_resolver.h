@@ -23,6 +23,9 @@ class BlockResolver {
 
   MapInterval get_interval() const { return interval_; }
   VersionId get_version_id() const { return key_.version_id; }
+  VersionId find_ancestor(VersionId max_version_id) const {
+    return catalog_.find_ancestor(key_.family_id, key_.version_id, max_version_id);
+  }
   // Returns whether every block has a record of the version itself, which nothing overrides.
   bool is_complete() const { return open_count_ == 0; }
 
@@ -55,8 +58,7 @@ class BlockResolver {
 
   BlockLookup resolve_range(const MapRange& range) const {
     if (range.kind == RangeKind::lost) {
-      return {BlockState::lost,
-              catalog_.find_ancestor(key_.family_id, key_.version_id, range.version_id)};
+      return {BlockState::lost, find_ancestor(range.version_id)};
     }
     const VersionId version_id =
         range.version_id == all_versions ? key_.version_id : range.version_id;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <bitset>
+#include <ranges>
 
 #include "common/base/check.h"
 #include "controller/store/map_format/leaf_filter.h"
@@ -18,6 +19,9 @@ constexpr size_t max_load_page_count = 64;
 constexpr size_t lookup_record_weight = 64;  // A lookup costs as much as this many merged records.
 // For each lookup that may wait. It bounds the loads that cancelled lookups leave behind.
 constexpr size_t lookup_load_count = 8;
+// Each of a thousand clones can hide a deleted version's block. After this many it is moved as if
+// it were read, and a merge drops it later.
+constexpr size_t max_reader_search_count = 8;
 
 bool passes_filter(Bytes filter, MapInterval interval) {
   if (filter.empty() || interval.get_length() > max_filtered_block_count) {
@@ -112,9 +116,13 @@ class MapLookups::Search {
       end = first + 1 < entry_count && page.get_entry_position(first + 1) == position
                 ? page.find_entry(position + 1)
                 : first + 1;
-      size_t index = end;
-      while (index > first && !resolver_.add(page.get_entry(index - 1))) {
-        --index;
+      for (size_t index = end; index > first && !resolver_.add(page.get_entry(index - 1));) {
+        const VersionId ancestor_id = resolver_.find_ancestor(page.get_entry(--index).version_id);
+        const auto indexes = std::views::iota(first, index);
+        const auto is_candidate = [&](size_t other) {
+          return page.get_entry(other).version_id <= ancestor_id;
+        };
+        index = first + (std::ranges::partition_point(indexes, is_candidate) - indexes.begin());
       }
     }
     for (size_t index = 0; index < page.header.range_count && !resolver_.is_complete(); ++index) {
@@ -275,6 +283,7 @@ bool MapLookups::try_check_liveness(BlockMove& move, PageUse& use) {
     is_live = false;
     const VersionCatalog& catalog = context_.catalog;
     VersionId hiding_id = 0;  // Its record hides the source from all its descendants.
+    size_t search_count = 0;
     for (const VersionId reader_id : catalog.get_readable_versions(key.family_id)) {
       if (!is_live && catalog.inherits_from(key.family_id, reader_id, move.source.key.version_id) &&
           (hiding_id == 0 || !catalog.inherits_from(key.family_id, reader_id, hiding_id))) {
@@ -282,7 +291,7 @@ bool MapLookups::try_check_liveness(BlockMove& move, PageUse& use) {
         if (!search_levels(key, {&result, 1}, &use)) {
           return false;
         }
-        is_live = is_source(result, move.source);
+        is_live = is_source(result, move.source) || ++search_count == max_reader_search_count;
         hiding_id = result.version_id > move.source.key.version_id ? result.version_id : 0;
       }
     }

@@ -52,16 +52,82 @@ EntrySpan take_row(EntrySpan& entries) {
   return std::exchange(entries, entries.subspan(count)).first(count);
 }
 
-// Returns the entry of `row` that `version_id` reads, or null.
+// Returns the entry of `row` that `version_id` reads, or null. A row can have an entry of each of
+// thousands of clones and snapshots, so each step skips those above the next ancestor.
 const MapEntry* find_inherited_entry(EntrySpan row, VersionId version_id,
                                      const VersionCatalog& catalog) {
-  row = {row.begin(), std::ranges::upper_bound(row, version_id, {}, &MapEntry::version_id)};
-  for (auto entry = row.rbegin(); entry != row.rend(); ++entry) {
-    if (catalog.inherits_from(get_family_id(entry->position), version_id, entry->version_id)) {
-      return &*entry;
+  for (;;) {
+    row = {row.begin(), std::ranges::upper_bound(row, version_id, {}, &MapEntry::version_id)};
+    if (row.empty() || row.back().version_id == version_id) {
+      return row.empty() ? nullptr : &row.back();
+    }
+    version_id = catalog.find_ancestor(get_family_id(row.back().position), version_id,
+                                       row.back().version_id);
+  }
+}
+
+// For each version of some entries of one family, the number of readable versions that are it or
+// descend from it.
+class ReaderCounts {
+ public:
+  ReaderCounts(EntrySpan entries, const VersionCatalog& catalog)
+      : versions_(entries.begin(), entries.end()) {
+    std::ranges::sort(versions_, {}, &MapEntry::version_id);
+    versions_.erase(std::ranges::unique(versions_, {}, &MapEntry::version_id).begin(),
+                    versions_.end());
+    counts_.resize(versions_.size());
+    const auto add_to_ancestor = [&](EntrySpan candidates, VersionId version_id, size_t count) {
+      if (const MapEntry* ancestor = find_inherited_entry(candidates, version_id, catalog)) {
+        counts_[ancestor - versions_.data()] += count;
+      }
+    };
+    for (const VersionId reader_id :
+         catalog.get_readable_versions(get_family_id(entries.front().position))) {
+      add_to_ancestor(versions_, reader_id, 1);
+    }
+    for (size_t index = versions_.size(); index-- > 0;) {
+      add_to_ancestor(EntrySpan(versions_).first(index), versions_[index].version_id,
+                      counts_[index]);
     }
   }
-  return nullptr;
+
+  size_t get_count(VersionId version_id) const {
+    return counts_[std::ranges::lower_bound(versions_, version_id, {}, &MapEntry::version_id) -
+                   versions_.begin()];
+  }
+
+ private:
+  std::vector<MapEntry> versions_;  // Any one entry of each, ascending by version.
+  std::vector<size_t> counts_;
+};
+
+// An entry's readers are those of its version, less those of the entries that hide it.
+void append_unreadable_entries(EntrySpan family_entries, const VersionCatalog& catalog,
+                               std::vector<MapEntry>& unreadable_entries) {
+  const auto is_deleted = [&](const MapEntry& entry) {
+    return catalog.is_deleted(get_family_id(entry.position), entry.version_id);
+  };
+  if (std::ranges::none_of(family_entries, is_deleted)) {
+    return;
+  }
+  const ReaderCounts version_counts(family_entries, catalog);
+  std::vector<size_t> reader_counts;
+  while (!family_entries.empty()) {
+    const EntrySpan row = take_row(family_entries);
+    reader_counts.resize(row.size());
+    for (size_t index = 0; index < row.size(); ++index) {
+      reader_counts[index] = version_counts.get_count(row[index].version_id);
+      if (const MapEntry* hidden =
+              find_inherited_entry(row.first(index), row[index].version_id, catalog)) {
+        reader_counts[hidden - row.data()] -= reader_counts[index];
+      }
+    }
+    for (size_t index = 0; index < row.size(); ++index) {
+      if (reader_counts[index] == 0 && is_deleted(row[index])) {
+        unreadable_entries.push_back(row[index]);
+      }
+    }
+  }
 }
 
 // Adds a point tombstone for each of `discards` that may hide an entry of `row`.
@@ -228,22 +294,10 @@ std::vector<MapEntry> find_unreadable_entries(const MapSlice& slice,
   std::vector<MapEntry> unreadable_entries;
   for (EntrySpan remaining = slice.entries; !remaining.empty();) {
     const FamilyId family_id = get_family_id(remaining.front().position);
-    EntrySpan family_entries = slice.find_entries(MapInterval::of_family(family_id));
+    const EntrySpan family_entries = slice.find_entries(MapInterval::of_family(family_id));
     remaining = remaining.subspan(family_entries.size());
-    const std::span<const VersionId> readable_ids = catalog.get_readable_versions(family_id);
-    const bool has_deleted_versions = catalog.has_deleted_versions(family_id);
-    while (has_deleted_versions && !family_entries.empty()) {
-      const EntrySpan row = take_row(family_entries);
-      for (const MapEntry& entry : row) {
-        const auto reads_entry = [&](VersionId version_id) {
-          return find_inherited_entry(row, version_id, catalog) == &entry;
-        };
-        if (std::none_of(std::ranges::lower_bound(readable_ids, entry.version_id),
-                         readable_ids.end(), reads_entry) &&
-            catalog.is_deleted(family_id, entry.version_id)) {
-          unreadable_entries.push_back(entry);
-        }
-      }
+    if (catalog.has_deleted_versions(family_id)) {
+      append_unreadable_entries(family_entries, catalog, unreadable_entries);
     }
   }
   return unreadable_entries;
