@@ -241,8 +241,6 @@ def test_a_retried_command_is_applied_once_on_either_controller(array):
 
 
 def test_the_manual_runs_as_written(array):
-    for old_name, name in [("vol1", "data"), ("vol2", "wal")]:
-        array.run_command("volume", "rename", old_name, name)
     array.run_script(read_code_blocks("snapshots", "Snapshots, clones and deleted volumes")[0])
     wait_until(lambda: "hourly.1" in list_snapshots(array), "the schedule's first snapshot")
     for heading in ("Clones", "Deleted volumes"):
