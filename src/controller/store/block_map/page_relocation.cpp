@@ -35,6 +35,30 @@ std::vector<size_t> select_nodes(const Frontier& frontier, std::span<const Summa
   return indexes;
 }
 
+// Appends those of `pages` that are pages of the frontier's own nodes. A dead continuation must not
+// count: its relocation would write as much as it frees, and needs space that may be lacking.
+Task<> append_node_pages(TreeEdit& search, const Frontier& frontier,
+                         std::span<const SummaryEntry> pages,
+                         std::vector<SummaryEntry>& live_pages) {
+  for (size_t index = 0; index < frontier.size(); ++index) {
+    const TreeNode& node = frontier[index];
+    std::vector<LeafContents> leaves;
+    for (const SummaryEntry& page : select_pages(pages, node.reference.interval)) {
+      // A node that is not written stands for a lost index page, whose paths must be replaced.
+      bool is_live = !node.unwritten_pages.empty() || is_page_of_node(page, node.reference);
+      if (is_live && node.unwritten_pages.empty() && page.key.version_id == continuation_page_tag) {
+        if (leaves.empty()) {
+          leaves = co_await search.read_leaves(frontier, {&index, 1});
+        }
+        is_live = std::ranges::count(leaves[0].pages, page.address, &BlockPointer::address) > 0;
+      }
+      if (is_live) {
+        live_pages.push_back(page);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Task<std::vector<SummaryEntry>> find_live_pages(MapContext& context, ChildReference root,
@@ -43,14 +67,7 @@ Task<std::vector<SummaryEntry>> find_live_pages(MapContext& context, ChildRefere
   Frontier frontier = TreeEdit::open_tree(root);
   std::vector<SummaryEntry> live_pages;
   while (!frontier.empty()) {
-    for (const TreeNode& node : frontier) {
-      for (const SummaryEntry& page : select_pages(pages, node.reference.interval)) {
-        // A node that is not written stands for a lost index page, whose paths must be replaced.
-        if (is_page_of_node(page, node.reference) || !node.unwritten_pages.empty()) {
-          live_pages.push_back(page);
-        }
-      }
-    }
+    co_await append_node_pages(search, frontier, pages, live_pages);
     Frontier parents;
     for (const size_t index : select_nodes(frontier, pages, may_be_below_node)) {
       parents.push_back(std::move(frontier[index]));

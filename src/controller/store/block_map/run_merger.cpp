@@ -167,7 +167,9 @@ Task<std::vector<size_t>> RunMerger::select_leaves(const MapSlice& records, Fron
           overlaps_any(coverage, interval) ? UINT64_MAX : records.find_entries(interval).size();
       if (change_count > 0) {
         indexes.push_back(index);
-        leaf_count += std::min<uint64_t>(change_count, target[index].reference.leaf_count);
+        const ChildReference& node = target[index].reference;
+        leaf_count +=
+            node.height == 0 ? node.leaf_count : std::min<uint64_t>(change_count, node.leaf_count);
         interval_.last = leaf_count < max_leaf_count ? interval_.last : interval.last;
       }
     }

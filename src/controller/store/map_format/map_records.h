@@ -116,8 +116,8 @@ struct ChildReference {
   BlockPointer pointer;
   MapInterval interval;  // Of its records. Those of siblings are disjoint and ascending.
   VersionId max_version_id = 0;
-  // These two saturate, and only steer merges.
-  uint32_t leaf_count = 0;
+  // These two saturate, and only steer merges and their reserve of space.
+  uint32_t leaf_count = 0;             // Each continuation counts as a leaf.
   uint32_t discarded_block_count = 0;  // Without the leaves that have large discards.
   // The pages that follow a leaf's first, if one block has more versions than a page holds.
   uint16_t continuation_count = 0;

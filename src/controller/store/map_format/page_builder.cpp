@@ -230,7 +230,7 @@ std::vector<LeafPlan> plan_leaves(const MapSlice& slice, size_t max_record_count
 
 TreeNode encode_leaf(const LeafPlan& plan, size_t max_record_count,
                      uint32_t large_discard_block_count) {
-  TreeNode leaf{{.interval = plan.interval, .leaf_count = 1}};
+  TreeNode leaf{{.interval = plan.interval}};
   LeafShape shape{.interval = plan.interval};
   for (const MapEntry& entry : plan.entries) {
     shape.add(entry);
@@ -268,6 +268,7 @@ TreeNode encode_leaf(const LeafPlan& plan, size_t max_record_count,
     page.header.continuation_count = --remaining_count;
   }
   leaf.reference.continuation_count = leaf.unwritten_pages.front().header.continuation_count;
+  leaf.reference.leaf_count = 1 + leaf.reference.continuation_count;
   leaf.reference.max_version_id = header.max_version_id;
   if (needs_filter(plan)) {
     leaf.filter = build_filter(plan.entries);

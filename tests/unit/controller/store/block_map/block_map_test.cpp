@@ -27,6 +27,10 @@ int64_t count_live_blocks(const MapFixture& fixture) {
   return count;
 }
 
+Task<> expect_liveness(MapFixture& fixture, SummaryEntry page, bool is_live) {
+  EXPECT_EQ(co_await fixture.map->may_have_pages({&page, 1}), is_live);
+}
+
 // Returns the interval of the page that it loses.
 MapInterval lose_page(MapFixture& fixture, uint8_t height, uint64_t block_index) {
   for (LoggedPage* logged : fixture.log->list_map_pages()) {
@@ -151,6 +155,29 @@ TEST(BlockMap, SharesAReadWithALookupThatIsCancelled) {
 
   EXPECT_EQ(result.state, BlockState::mapped);
   EXPECT_EQ(fixture.log->read_page_count, 1);
+}
+
+TEST(BlockMap, TellsTheReplacedContinuationsOfALeafFromItsPresentOnes) {
+  MapFixture fixture(small_pages);
+  for (VersionId version_id = 1; version_id <= 40; ++version_id) {
+    fixture.write_blocks(make_key(0, version_id), 1, version_id);
+    fixture.run(fixture.map->finish_merges());
+  }
+  const std::vector<LoggedPage*> live_pages = fixture.log->list_map_pages();
+  size_t dead_count = 0;
+
+  for (auto& [id, segment] : fixture.log->state.segments) {
+    for (LoggedPage& page : segment.pages) {
+      if (segment.stream == StreamKind::map &&
+          page.summary.key.version_id == continuation_page_tag) {
+        const bool is_live = std::ranges::count(live_pages, &page) > 0;
+        dead_count += is_live ? 0 : 1;
+        fixture.run(expect_liveness(fixture, page.summary, is_live));
+      }
+    }
+  }
+
+  EXPECT_GT(dead_count, 0U);
 }
 
 TEST(BlockMap, ReadsFewLeavesForUnwrittenBlocksOfAThinVolume) {

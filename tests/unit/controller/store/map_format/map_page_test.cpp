@@ -41,6 +41,7 @@ MapSlice draw_slice(FastRandom& random) {
 }
 
 void decode_leaf(TreeNode leaf, MapSlice& decoded) {
+  ASSERT_EQ(leaf.reference.leaf_count, leaf.unwritten_pages.size());
   MapSlice records;
   for (MapPage& page : leaf.unwritten_pages) {
     page.header.continuation.address.segment_id = page.header.continuation_count;
