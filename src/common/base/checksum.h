@@ -7,4 +7,13 @@ namespace dyad {
 // Returns the CRC32C of `data`. Pass an earlier result as `previous` to continue it.
 uint32_t compute_crc32c(Bytes data, uint32_t previous = 0);
 
+// Returns compute_crc32c(second, first_checksum), where `second` has the CRC32C `second_checksum`
+// and consists of 1 to 8 sectors. It is its own inverse: given the combined checksum as
+// `second_checksum`, it returns that of `second`.
+uint32_t combine_crc32c(uint32_t first_checksum, uint32_t second_checksum, size_t second_bytes);
+
+// Returns compute_crc32c(data), and prefetches `next_bytes` meanwhile. A burst of a page's 64
+// prefetches stalls the core, but a quarter of them at a time overlaps with the computation.
+uint32_t compute_crc32c_and_prefetch(Bytes data, Bytes next_bytes);
+
 }  // namespace dyad

@@ -8,13 +8,6 @@
 
 namespace dyad {
 
-// The checksum, if the protocol has one, and then the body follow it.
-struct Channel::FrameHeader {
-  uint32_t body_bytes;
-  uint16_t type;
-  uint16_t reserved;
-};
-
 Channel::Channel(ChannelHandler& handler) : handler_(handler) {}
 Channel::~Channel() = default;
 
@@ -51,6 +44,25 @@ const LinkIdentity& Channel::get_peer() const { return peer_; }
 uint16_t Channel::get_version() const { return version_; }
 
 void Channel::send_message(uint16_t type, Bytes header, Bytes payload) {
+  send_frame(type, header, payload, std::nullopt);
+}
+
+void Channel::send_sectors(uint16_t type, Bytes header, Bytes payload, uint32_t payload_checksum) {
+  send_frame(type, header, payload, payload_checksum);
+}
+
+uint32_t Channel::derive_payload_checksum(Bytes payload) const {
+  const auto& [header, checksum, body] = received_frame_;
+  CHECK(payload.size() <= body.size() && payload.data() == body.last(payload.size()).data());
+  if (!checksum_seed_) {
+    return compute_crc32c(payload);
+  }
+  return combine_crc32c(compute_checksum(header, body.first(body.size() - payload.size())),
+                        checksum, payload.size());
+}
+
+void Channel::send_frame(uint16_t type, Bytes header, Bytes payload,
+                         std::optional<uint32_t> payload_checksum) {
   CHECK_LE(header.size() + payload.size(), UINT32_MAX);
   CHECK(handshake_ == nullptr);
   if (state_ == State::closed) {
@@ -58,7 +70,11 @@ void Channel::send_message(uint16_t type, Bytes header, Bytes payload) {
   }
   const FrameHeader frame{.body_bytes = static_cast<uint32_t>(header.size() + payload.size()),
                           .type = type};
-  const uint32_t checksum = compute_checksum(frame, header, payload);
+  uint32_t checksum = compute_checksum(frame, header);
+  if (checksum_seed_ && !payload.empty()) {
+    checksum = payload_checksum ? combine_crc32c(checksum, *payload_checksum, payload.size())
+                                : compute_crc32c(payload, checksum);
+  }
   const size_t body_offset = sizeof(frame) + (checksum_seed_ ? sizeof(checksum) : 0);
   const MutableBytes output = stream_->append_output(body_offset + frame.body_bytes);
   std::memcpy(output.data(), &frame, sizeof(frame));
@@ -69,13 +85,10 @@ void Channel::send_message(uint16_t type, Bytes header, Bytes payload) {
   std::copy_n(payload.data(), payload.size(), output.data() + body_offset + header.size());
 }
 
-uint32_t Channel::compute_checksum(const FrameHeader& frame, Bytes header, Bytes payload) const {
-  if (!checksum_seed_) {
-    return 0;
-  }
-  const uint32_t checksum =
-      compute_crc32c(header, compute_crc32c(view_struct(frame), *checksum_seed_));
-  return payload.empty() ? checksum : compute_crc32c(payload, checksum);
+uint32_t Channel::compute_checksum(const FrameHeader& frame, Bytes body_prefix) const {
+  return checksum_seed_
+             ? compute_crc32c(body_prefix, compute_crc32c(view_struct(frame), *checksum_seed_))
+             : 0;
 }
 
 size_t Channel::get_unsent_bytes() const { return stream_ ? stream_->get_unsent_bytes() : 0; }
@@ -196,6 +209,7 @@ bool Channel::receive_message(Bytes& input) {
     return false;
   }
   input = remaining.subspan(header->body_bytes);
+  received_frame_ = {.header = *header, .checksum = *checksum, .body = body};
   const LifetimeObserver observer(lifetime_);
   const Status status = handler_.on_message(header->type, body);
   if (!status.ok() && observer.is_alive()) {

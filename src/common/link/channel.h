@@ -84,6 +84,12 @@ class Channel final : private StreamHandler {
 
   // Queues a message whose body is `header` followed by `payload`.
   void send_message(uint16_t type, Bytes header, Bytes payload = {});
+  // As send_message, for a payload of 1 to 8 sectors whose CRC32C is known. If `payload_checksum`
+  // is wrong, the peer closes the channel.
+  void send_sectors(uint16_t type, Bytes header, Bytes payload, uint32_t payload_checksum);
+  // During on_message, returns the CRC32C of `payload`, which is the last 1 to 8 sectors of the
+  // body. It follows from the frame's verified checksum, without a second pass over the payload.
+  uint32_t derive_payload_checksum(Bytes payload) const;
 
   size_t get_unsent_bytes() const;
   void set_input_paused(bool paused);
@@ -94,7 +100,17 @@ class Channel final : private StreamHandler {
   // `refusing`: the handshake has failed, and the output that tells the peer why is still unsent.
   enum class State : uint8_t { handshaking, refusing, open, detached, closed };
 
-  struct FrameHeader;
+  // The checksum, if the protocol has one, and then the body follow it.
+  struct FrameHeader {
+    uint32_t body_bytes;
+    uint16_t type;
+    uint16_t reserved;
+  };
+  struct ReceivedFrame {
+    FrameHeader header{};
+    uint32_t checksum = 0;
+    Bytes body;
+  };
 
   explicit Channel(ChannelHandler& handler);
 
@@ -102,8 +118,10 @@ class Channel final : private StreamHandler {
   void on_close(const Status& cause) override;
   void on_drain() override;
 
-  // Returns 0 if the protocol has no checksums.
-  uint32_t compute_checksum(const FrameHeader& frame, Bytes header, Bytes payload = {}) const;
+  void send_frame(uint16_t type, Bytes header, Bytes payload,
+                  std::optional<uint32_t> payload_checksum);
+  // Covers the frame up to the end of `body_prefix`. Returns 0 if the protocol has no checksums.
+  uint32_t compute_checksum(const FrameHeader& frame, Bytes body_prefix) const;
   void start_handshake(Reactor& reactor, const ChannelOptions& options, bool is_connector);
   void watch_secret(Reactor& reactor, std::optional<std::weak_ptr<const void>> secret_watch);
   // The remaining functions call the handler, so they may destroy the channel.
@@ -123,6 +141,7 @@ class Channel final : private StreamHandler {
   uint32_t max_body_bytes_ = 0;
   size_t unconsumed_bytes_ = 0;            // The stream offers them again.
   std::optional<uint32_t> checksum_seed_;  // Empty if the protocol has no checksums.
+  ReceivedFrame received_frame_;           // Valid during on_message.
   Lifetime lifetime_;
   LinkIdentity peer_;
 

@@ -18,17 +18,18 @@ uint32_t compute_sampled_checksum(Bytes data) {
 
 }  // namespace
 
-RepeatedWriteGuard::Write RepeatedWriteGuard::describe_write(const IoRequest& request,
-                                                             TimePoint time) {
+RepeatedWriteGuard::Write RepeatedWriteGuard::describe_write(
+    const IoRequest& request, TimePoint time, std::optional<uint32_t> page_checksum) {
   const bool has_data = request.operation == IoOperation::write;
+  const Bytes data(request.data, has_data ? request.length_bytes : 0);
+  DCHECK(!has_data || !page_checksum || *page_checksum == compute_sampled_checksum(data));
   return {.time = time,
           .association_id = request.association_id,
           .start_offset = request.offset_bytes,
           .end_offset = request.offset_bytes + request.length_bytes,
           .host_id = request.host_id,
           .volume_id = request.volume_id,
-          .data_checksum =
-              has_data ? compute_sampled_checksum(Bytes(request.data, request.length_bytes)) : 0,
+          .data_checksum = page_checksum ? *page_checksum : compute_sampled_checksum(data),
           .has_data = has_data};
 }
 
@@ -36,9 +37,9 @@ bool RepeatedWriteGuard::is_suspect(const IoRequest& request, TimePoint start_ti
   return find_match(describe_write(request, start_time), start_time) == Match::overwritten;
 }
 
-void RepeatedWriteGuard::record_write(const IoRequest& request, TimePoint start_time,
-                                      TimePoint now) {
-  Write write = describe_write(request, now);
+void RepeatedWriteGuard::record_write(const IoRequest& request, TimePoint start_time, TimePoint now,
+                                      std::optional<uint32_t> page_checksum) {
+  Write write = describe_write(request, now, page_checksum);
   write.is_repeat = !request.can_prove_liveness && find_match(write, start_time) != Match::none;
   if (history_.size() < history_capacity) {
     history_.push_back(write);

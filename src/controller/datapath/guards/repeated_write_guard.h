@@ -4,6 +4,7 @@
 // made no original write since.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "controller/frontend/common/io_request.h"
@@ -17,7 +18,9 @@ class RepeatedWriteGuard {
 
   // Ignores the writes before `start_time`.
   bool is_suspect(const IoRequest& request, TimePoint start_time) const;
-  void record_write(const IoRequest& request, TimePoint start_time, TimePoint now);
+  // `page_checksum` is the CRC32C of all data of a write within one page, if the caller has it.
+  void record_write(const IoRequest& request, TimePoint start_time, TimePoint now,
+                    std::optional<uint32_t> page_checksum = {});
   // Call it when a controller may have failed, since its hosts then move to their idle paths.
   void clear_history();
 
@@ -35,7 +38,8 @@ class RepeatedWriteGuard {
   };
   enum class Match : uint8_t { none, current, overwritten };
 
-  static Write describe_write(const IoRequest& request, TimePoint time);
+  static Write describe_write(const IoRequest& request, TimePoint time,
+                              std::optional<uint32_t> page_checksum = {});
   Match find_match(const Write& write, TimePoint start_time) const;
 
   std::vector<Write> history_;  // A ring.

@@ -38,13 +38,24 @@ bool MirrorLink::request_live_send() {
 
 void MirrorLink::send_live_record(const RecordDescriptor& descriptor, Bytes data) {
   windows_.record_send(/*is_backlog=*/false, reactor_.get_time());
-  send(MirrorMessage::live_record, descriptor, data);
+  send_record(MirrorMessage::live_record, descriptor, data);
 }
 
 void MirrorLink::send_backlog_record(const RecordDescriptor& descriptor, Bytes data) {
   ++sent_backlog_count_;
   windows_.record_send(/*is_backlog=*/true, reactor_.get_time());
-  send(MirrorMessage::backlog_record, descriptor, data);
+  send_record(MirrorMessage::backlog_record, descriptor, data);
+}
+
+// The frame's checksum follows from the record's, so the partner also detects a corrupt cache page.
+void MirrorLink::send_record(MirrorMessage type, const RecordDescriptor& descriptor, Bytes data) {
+  if (data.empty()) {
+    send(type, descriptor);
+    return;
+  }
+  channel_->send_sectors(static_cast<uint16_t>(type), view_struct(descriptor), data,
+                         descriptor.argument);
+  note_sent_payload(data);
 }
 
 uint64_t MirrorLink::request_probe() {

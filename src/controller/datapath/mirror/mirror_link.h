@@ -64,9 +64,13 @@ class MirrorLink : private ChannelHandler {
   template <WireStruct Header>
   void send(MirrorMessage type, const Header& header, Bytes payload = {}) {
     channel_->send_message(static_cast<uint16_t>(type), view_struct(header), payload);
-    has_unwatched_traffic_ = true;
-    add_bytes(gauge_.sent_bytes, payload.size());
-    note_message_size(payload.size());
+    note_sent_payload(payload);
+  }
+  // During on_mirror_message, returns whether `data`, the end of the body, matches `descriptor`,
+  // which is well formed.
+  bool verify_received_data(const RecordDescriptor& descriptor, Bytes data) const {
+    return data.size() == descriptor.get_payload_bytes() &&
+           (data.empty() || channel_->derive_payload_checksum(data) == descriptor.argument);
   }
 
   // Returns the sequence of a probe that the next send_progress will send.
@@ -92,6 +96,12 @@ class MirrorLink : private ChannelHandler {
     counter.store(counter.load(std::memory_order_relaxed) + byte_count, std::memory_order_relaxed);
   }
 
+  void send_record(MirrorMessage type, const RecordDescriptor& descriptor, Bytes data);
+  void note_sent_payload(Bytes payload) {
+    has_unwatched_traffic_ = true;
+    add_bytes(gauge_.sent_bytes, payload.size());
+    note_message_size(payload.size());
+  }
   void note_message_size(size_t byte_count) {
     if (byte_count >= large_request_bytes) {
       large_message_expiry_time_ = reactor_.get_time() + 1s;

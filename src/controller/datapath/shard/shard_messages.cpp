@@ -52,7 +52,7 @@ Status Shard::receive_record(MirrorMessage type, Bytes body) {
     return make_malformed_error(type);
   }
   context_.cache.index.prefetch(descriptor->volume_id, descriptor->page_index);
-  if (!descriptor->matches_data(body)) {
+  if (!context_.link->verify_received_data(*descriptor, body)) {
     return make_malformed_error(type);
   }
   Volume* volume = find_volume(descriptor->volume_id);

@@ -89,6 +89,15 @@ void append_barrier(VolumeLog& log, Epoch epoch, uint32_t frozen_version_id,
   log.append(descriptor, {});
 }
 
+std::optional<uint32_t> find_page_checksum(VolumeLog& log, const IoRequest& request,
+                                           Lsn first_lsn) {
+  const CachedRecord* record =
+      log.get_last_lsn() == first_lsn ? log.find_record(first_lsn) : nullptr;
+  return record != nullptr && record->descriptor.get_payload_bytes() == request.length_bytes
+             ? std::optional(record->descriptor.argument)
+             : std::nullopt;
+}
+
 Bytes find_record_data(const IoRequest& request, const RecordDescriptor& descriptor) {
   const uint64_t offset_bytes = descriptor.get_volume_offset();
   if (offset_bytes < request.offset_bytes ||

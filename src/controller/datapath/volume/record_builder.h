@@ -22,6 +22,9 @@ void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request, uint6
 void append_barrier(VolumeLog& log, Epoch epoch, uint32_t frozen_version_id,
                     uint32_t next_version_id);
 
+// Returns the CRC32C of the request's data, if the log's last record has `first_lsn` and all of it.
+std::optional<uint32_t> find_page_checksum(VolumeLog& log, const IoRequest& request, Lsn first_lsn);
+
 // Returns the data that `request` would give a `data` record with this descriptor, or nothing.
 Bytes find_record_data(const IoRequest& request, const RecordDescriptor& descriptor);
 

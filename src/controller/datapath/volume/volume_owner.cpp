@@ -217,6 +217,7 @@ Admission VolumeOwner::admit_write(const WriteGrant& grant) {
   }
 
   const bool is_first_slice = !has_started_slices(request);
+  const Lsn first_lsn = log_.get_last_lsn() + 1;
   Admission admission = Admission::started;
   if (is_first_slice && can_write_through(request)) {
     if (grant.window != nullptr) {
@@ -234,7 +235,8 @@ Admission VolumeOwner::admit_write(const WriteGrant& grant) {
   }
   if (is_first_slice) {
     shard_.ghost_write_guard.record_write(request, now);
-    shard_.repeated_write_guard.record_write(request, get_proof_time(request), now);
+    shard_.repeated_write_guard.record_write(request, get_proof_time(request), now,
+                                             find_page_checksum(log_, request, first_lsn));
   }
   if (admission == Admission::started) {
     shard_.forget_suspect(request);
