@@ -58,7 +58,8 @@ struct RecordDescriptor {
   void update_checksum();
   // Checks the checksum and the range of every field.
   bool is_well_formed() const;
-  bool matches_data(Bytes data) const;
+  // Prefetches `next_bytes` while it checksums `data`.
+  bool matches_data(Bytes data, Bytes next_bytes = {}) const;
 
   bool operator==(const RecordDescriptor&) const = default;
 };

@@ -37,11 +37,11 @@ bool Prefetcher::add_read(VolumeId volume_id, uint64_t offset_bytes, uint64_t le
 void Prefetcher::start_reads() {
   step_count_ = 0;
   while (read_count_ > 0 && step_count_ <= data_age) {
-    advance_reads();
+    prefetch_bytes(advance_reads());
   }
 }
 
-void Prefetcher::advance_reads() {
+Bytes Prefetcher::advance_reads() {
   if (const PageRead* read = find_read(0)) {
     index_.prefetch(read->volume_id, read->page_index);
   }
@@ -54,10 +54,9 @@ void Prefetcher::advance_reads() {
       prefetch_line(read->data.data());
     });
   }
-  if (const PageRead* read = find_read(data_age)) {
-    prefetch_bytes(read->data);
-  }
+  const PageRead* read = find_read(data_age);
   ++step_count_;
+  return read != nullptr ? read->data : Bytes();
 }
 
 Prefetcher::PageRead* Prefetcher::find_read(size_t age) {

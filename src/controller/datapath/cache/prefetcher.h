@@ -16,12 +16,13 @@ class Prefetcher {
   // One step of a walk along a list of frames, in which `next` will be used next.
   void prefetch_list(const CachedRecord* next, CachedRecord* CachedRecord::* link) const;
 
-  // A batch of reads lists its pages in order, calls start_reads, and calls advance_reads after
-  // each page. add_read returns false once the list is full.
+  // A batch of reads lists its pages in order, calls start_reads, and calls advance_reads for each
+  // page. add_read returns false once the list is full.
   void clear_reads() { read_count_ = 0; }
   bool add_read(VolumeId volume_id, uint64_t offset_bytes, uint64_t length_bytes);
   void start_reads();
-  void advance_reads();
+  // Returns the data of a later page, which the caller prefetches while it verifies this one.
+  [[nodiscard]] Bytes advance_reads();
 
  private:
   struct PageRead {

@@ -291,6 +291,7 @@ PageLookup VolumeLog::read_sectors(uint64_t offset_bytes, MutableBytes output, L
   const Lsn zero_lsn = zero_ranges_.find_lsn(page_index, max_lsn);
   const auto latest_records = find_latest_records(page_index, zero_lsn, max_lsn);
 
+  Bytes next_bytes = cache_.prefetcher.advance_reads();
   PageLookup lookup;
   for (uint32_t sector = offset_bytes % page_bytes / sector_bytes; !output.empty();) {
     CachedRecord* record = latest_records[sector];
@@ -302,7 +303,8 @@ PageLookup VolumeLog::read_sectors(uint64_t offset_bytes, MutableBytes output, L
     const size_t byte_count = sector_count * sector_bytes;
     if (record != nullptr) {
       const size_t skipped_bytes = sector * sector_bytes - record->descriptor.get_data_offset();
-      if (!copy_verified_sectors(*record, skipped_bytes, output.first(byte_count))) {
+      if (!copy_verified_sectors(*record, skipped_bytes, output.first(byte_count),
+                                 std::exchange(next_bytes, {}))) {
         return {.data_state = record->data_state};
       }
     } else if (zero_lsn != 0) {
@@ -313,7 +315,7 @@ PageLookup VolumeLog::read_sectors(uint64_t offset_bytes, MutableBytes output, L
     sector += sector_count;
     output = output.subspan(byte_count);
   }
-  cache_.prefetcher.advance_reads();
+  prefetch_bytes(next_bytes);
   return lookup;
 }
 
@@ -331,10 +333,10 @@ CachedRecord* VolumeLog::find_record(const RecordDescriptor& descriptor) const {
   return found;
 }
 
-bool VolumeLog::verify_data(CachedRecord& record) {
+bool VolumeLog::verify_data(CachedRecord& record, Bytes next_bytes) {
   charge_work(page_copy_cost);
   if (record.data_state == DataState::present) {
-    if (record.descriptor.matches_data(get_data(record))) {
+    if (record.descriptor.matches_data(get_data(record), next_bytes)) {
       return true;
     }
     log_error("volume {}: cached record lsn={} is corrupt", get_volume_id(), record.descriptor.lsn);

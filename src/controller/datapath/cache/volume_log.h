@@ -159,15 +159,16 @@ class VolumeLog {
     }
   }
   // Returns whether the record's data is present and matches its checksum. If not, it reports the
-  // record to on_data_missing.
-  bool verify_data(CachedRecord& record);
+  // record to on_data_missing. It prefetches `next_bytes` meanwhile.
+  bool verify_data(CachedRecord& record, Bytes next_bytes = {});
   // Returns whether `output` has intact sectors. The verification follows the copy, so it also
   // detects a corruption of the cache during the call.
-  bool copy_verified_sectors(CachedRecord& record, size_t skipped_bytes, MutableBytes output) {
+  bool copy_verified_sectors(CachedRecord& record, size_t skipped_bytes, MutableBytes output,
+                             Bytes next_bytes = {}) {
     if (record.data_state == DataState::present) {
       copy_sectors(record, skipped_bytes, output);
     }
-    return verify_data(record);
+    return verify_data(record, next_bytes);
   }
   Callback<void(const CachedRecord&)> on_data_missing;
   // Passes the record's payload to `copy`, for a journal. If the cache has corrupted it by then,
