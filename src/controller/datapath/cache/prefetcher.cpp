@@ -13,16 +13,15 @@ constexpr size_t data_age = 6;
 }  // namespace
 
 void Prefetcher::prefetch_list(const CachedRecord* next, CachedRecord* CachedRecord::* link) const {
-  constexpr RecordDescriptor whole_page{.sector_count = sectors_per_page};
-  if (next == nullptr) {
-    return;
-  }
-  if (const CachedRecord* second = next->*link) {
+  if (const CachedRecord* second = next != nullptr ? next->*link : nullptr) {
     prefetch_line(second->*link);
     prefetch_line(&file_.get_descriptor(pool_.get_frame(*second)));
-    prefetch_line(file_.get_data(pool_.get_frame(*second), whole_page).data());
+    prefetch_line(get_page(second).data());
   }
-  prefetch_bytes(file_.get_data(pool_.get_frame(*next), whole_page));
+}
+
+Bytes Prefetcher::get_page(const CachedRecord* frame) const {
+  return frame != nullptr ? file_.get_page(pool_.get_frame(*frame)) : Bytes();
 }
 
 bool Prefetcher::add_read(VolumeId volume_id, uint64_t offset_bytes, uint64_t length_bytes) {

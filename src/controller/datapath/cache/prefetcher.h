@@ -13,8 +13,11 @@ class Prefetcher {
   Prefetcher(const CacheFile& file, const FramePool& pool, const PageIndex& index)
       : file_(file), pool_(pool), index_(index) {}
 
-  // One step of a walk along a list of frames, in which `next` will be used next.
+  // One step of a walk along a list of frames, in which `next` will be used next. It prefetches
+  // only the first line of a page. See compute_crc32c_and_prefetch for the others.
   void prefetch_list(const CachedRecord* next, CachedRecord* CachedRecord::* link) const;
+  // Returns the whole page of `frame`, or nothing if it is null.
+  Bytes get_page(const CachedRecord* frame) const;
 
   // A batch of reads lists its pages in order, calls start_reads, and calls advance_reads for each
   // page. add_read returns false once the list is full.

@@ -1,9 +1,11 @@
 #include "controller/datapath/cache/volume_log.h"
 
+#include "common/base/checksum.h"
 #include "common/base/log.h"
 #include "common/base/work_meter.h"
 #include "common/format/lsn_limit.h"
 #include "controller/datapath/cache/log_cursor.h"
+#include "controller/datapath/cache/nontemporal_copy.h"
 
 #include "common/base/check.h"
 
@@ -69,9 +71,14 @@ bool VolumeLog::has_contiguous_tail() const {
   return expected_lsn == commit_lsn_;
 }
 
+uint32_t VolumeLog::compute_append_checksum(Bytes data) const {
+  const CachedRecord* frame = data.size() == page_bytes ? cache_.frames.get_next_frame() : nullptr;
+  return compute_crc32c_and_prefetch(data, cache_.prefetcher.get_page(frame));
+}
+
 void VolumeLog::append(const RecordDescriptor& descriptor, Bytes data) {
   CHECK(descriptor.lsn > get_last_lsn());
-  add_record(records_.back(), descriptor, data);
+  add_record(records_.back(), descriptor, data, CopyMode::cached);
 }
 
 void VolumeLog::insert(const RecordDescriptor& descriptor, std::optional<Bytes> data) {
@@ -81,7 +88,7 @@ void VolumeLog::insert(const RecordDescriptor& descriptor, std::optional<Bytes> 
   }
   CachedRecord* position = find_position(lsn);
   if (position == nullptr || position->descriptor.lsn != lsn) {
-    add_record(position, descriptor, data);
+    add_record(position, descriptor, data, CopyMode::nontemporal);
   } else if (data && position->data_state != DataState::present &&
              position->descriptor == descriptor) {
     restore_data(*position, *data);
@@ -111,15 +118,18 @@ CachedRecord* VolumeLog::find_position(Lsn lsn) {
 }
 
 void VolumeLog::add_record(CachedRecord* position, const RecordDescriptor& descriptor,
-                           std::optional<Bytes> data) {
+                           std::optional<Bytes> data, CopyMode copy_mode) {
   CachedRecord& record = cache_.frames.allocate();
   record = {.descriptor = descriptor, .data_state = DataState::missing};
+  if (data && !data->empty()) {
+    // These misses overlap with the copy.
+    cache_.index.prefetch(descriptor.volume_id, descriptor.page_index);
+    cache_.prefetcher.prefetch_list(cache_.frames.get_next_frame(), &CachedRecord::next);
+    copy_to_frame(record, *data, copy_mode);
+  }
   link_record(position, record);
   if (data || descriptor.kind != RecordKind::data) {
-    restore_data(record, data.value_or(Bytes()));
-  }
-  if (data && data->size() == page_bytes) {
-    cache_.prefetcher.prefetch_list(cache_.frames.get_next_frame(), &CachedRecord::next);
+    store_record(record);
   }
   if (descriptor.lsn <= commit_lsn_) {
     last_committed_ = last_committed_ == position ? &record : last_committed_;
@@ -150,15 +160,27 @@ void VolumeLog::link_record(CachedRecord* position, CachedRecord& record) {
 }
 
 void VolumeLog::restore_data(CachedRecord& record, Bytes data) {
-  const FrameIndex frame = cache_.pool.get_frame(record);
-  std::copy_n(data.data(), data.size(), cache_.file.get_data(frame, record.descriptor).data());
+  copy_to_frame(record, data, CopyMode::cached);
+  store_record(record);
+}
+
+void VolumeLog::copy_to_frame(const CachedRecord& record, Bytes data, CopyMode copy_mode) {
+  std::byte* output = cache_.file.get_data(cache_.pool.get_frame(record), record.descriptor).data();
+  if (copy_mode == CopyMode::nontemporal && data.size() == page_bytes) {
+    copy_nontemporal(data, output);
+  } else {
+    std::copy_n(data.data(), data.size(), output);
+  }
+}
+
+void VolumeLog::store_record(CachedRecord& record) {
   charge_work(page_copy_cost);
   corrupt_record_count_ -= is_corrupt(record) ? 1 : 0;
   record.data_state = DataState::present;
   if (!std::exchange(record.is_stored, true)) {
     ++cache_.stored_record_count;
     store_record_count(entry_.record_count, true);
-    cache_.file.store_descriptor(frame, record.descriptor);
+    cache_.file.store_descriptor(cache_.pool.get_frame(record), record.descriptor);
     store_record_count(entry_.record_count + 1, false);
     store_complete_lsn(commit_lsn_);
   }

@@ -82,10 +82,13 @@ class VolumeLog {
     return record != nullptr && record->descriptor.lsn < withheld_lsn_;
   }
 
+  // Returns the CRC32C of the data that the next append will store, and prefetches its frame.
+  uint32_t compute_append_checksum(Bytes data) const;
   // Adds a record above all others. The caller has made a frame available.
   void append(const RecordDescriptor& descriptor, Bytes data);
   // As append, but at any LSN. A record that is already here only gains the data that it lacks.
-  // Without `data` the record is journal-only.
+  // Without `data` the record is journal-only. The data is not read soon, so it bypasses the CPU's
+  // caches.
   void insert(const RecordDescriptor& descriptor, std::optional<Bytes> data);
   CachedRecord* find_record(Lsn lsn);
   // Stores the data of a record that lacks it.
@@ -211,10 +214,15 @@ class VolumeLog {
     }
   };
 
+  enum class CopyMode : uint8_t { cached, nontemporal };
+
   // Returns the last record at or below `lsn`, or null.
   CachedRecord* find_position(Lsn lsn);
   void add_record(CachedRecord* position, const RecordDescriptor& descriptor,
-                  std::optional<Bytes> data);
+                  std::optional<Bytes> data, CopyMode copy_mode);
+  void copy_to_frame(const CachedRecord& record, Bytes data, CopyMode copy_mode);
+  // Makes a record whose frame has its data a part of the cache file.
+  void store_record(CachedRecord& record);
   void link_record(CachedRecord* position, CachedRecord& record);
   void free_record(CachedRecord& record);
   void free_superseded_records(const RecordDescriptor& successor);
