@@ -48,8 +48,8 @@ class EpollPoller final : public Poller {
 
   bool is_receiving(int /*descriptor*/) override { return false; }
 
-  void send(int descriptor, Bytes data) override {
-    const ssize_t sent = ::send(descriptor, data.data(), data.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  void send(int descriptor, const msghdr& message) override {
+    const ssize_t sent = ::sendmsg(descriptor, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
     send_results_.push_back({table_.get_entry(descriptor).token, sent < 0 ? -errno : sent});
   }
 

@@ -1,6 +1,7 @@
 // The part of an event loop that differs between epoll and io_uring.
 #pragma once
 
+#include <sys/socket.h>
 #include <sys/types.h>
 
 #include <deque>
@@ -63,8 +64,9 @@ class Poller {
   // Returns true while the poller may still take input from `descriptor`.
   virtual bool is_receiving(int descriptor) = 0;
 
-  // Sends what fits without blocking. `data` must stay valid until the next poll() returns.
-  virtual void send(int descriptor, Bytes data) = 0;
+  // Sends what fits without blocking. `message` has only parts. It and their data must stay valid
+  // until the next poll() returns.
+  virtual void send(int descriptor, const msghdr& message) = 0;
 
   // Passes all requests to the kernel and waits up to `timeout` for an event, or without limit for
   // Duration::max(). After a send(), `timeout` must be 0. It calls no handler.

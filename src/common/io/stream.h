@@ -41,6 +41,11 @@ class Stream {
   // Appends `byte_count` bytes to the output. Fill them before the next call on this stream.
   // The caller bounds the output, with get_unsent_bytes() or a window of its own.
   virtual MutableBytes append_output(size_t byte_count) = 0;
+  // As write, but it may retain `owner`, which keeps `data` valid and unchanged, instead of
+  // copying. It releases `owner` on its reactor, at the latest when it is detached or destroyed.
+  virtual void write_shared(Bytes data, const std::shared_ptr<const void>& /*owner*/) {
+    write(data);
+  }
   virtual size_t get_unsent_bytes() const = 0;
 
   // While input is paused, on_receive is not called and TCP flow control holds the sender back.

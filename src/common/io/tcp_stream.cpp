@@ -11,6 +11,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "common/io/output_queue.h"
+
 namespace dyad {
 namespace {
 
@@ -34,7 +36,7 @@ class TcpStream final : public Stream, private PollHandler {
         notify_call_(context.deferred_calls, [this] { notify_owner(); }),
         flush_call_(context.flush_calls, [this] { flush(); }) {
     input_.append(view_bytes(std::exchange(socket_->unconsumed_input, {})));
-    output_.append(view_bytes(std::exchange(socket_->unsent_output, {})));
+    write(view_bytes(std::exchange(socket_->unsent_output, {})));
     if (descriptor_ >= 0) {
       poller_.add(descriptor_, InputMode::stream, *this);
     }
@@ -44,14 +46,15 @@ class TcpStream final : public Stream, private PollHandler {
   ~TcpStream() override { unregister_descriptor(); }
 
   MutableBytes append_output(size_t byte_count) override {
-    if (output_.is_empty()) {
-      // Consecutive batches have similar sizes, so this avoids growing the buffer by steps.
-      output_.reserve(std::max(byte_count, last_send_bytes_));
-    }
-    const MutableBytes space = output_.reserve(byte_count);
-    output_.commit(byte_count);
     flush_call_.schedule();
-    return space;
+    return output_.append_space(byte_count);
+  }
+
+  void write_shared(Bytes data, const std::shared_ptr<const void>& owner) override {
+    if (!data.empty()) {
+      flush_call_.schedule();
+      output_.append_shared(data, owner);
+    }
   }
 
   size_t get_unsent_bytes() const override { return output_.get_size(); }
@@ -172,8 +175,10 @@ class TcpStream final : public Stream, private PollHandler {
                                        .error = is_usable});
     if (is_usable && !is_send_blocked_ && !is_send_in_flight_ && !output_.is_empty()) {
       is_send_in_flight_ = true;
-      last_send_bytes_ = std::min(output_.get_size(), max_send_bytes);
-      poller_.send(descriptor_, output_.get_bytes().first(last_send_bytes_));
+      last_send_bytes_ = output_.gather_prefix(max_send_bytes, send_parts_);
+      send_header_.msg_iov = send_parts_.data();
+      send_header_.msg_iovlen = send_parts_.size();
+      poller_.send(descriptor_, send_header_);
     }
   }
 
@@ -237,9 +242,13 @@ class TcpStream final : public Stream, private PollHandler {
       return;
     }
     socket_->unconsumed_input = view_text(input_.get_bytes());
-    socket_->unsent_output = view_text(output_.get_bytes());
     input_.clear();
-    output_.clear();
+    while (const size_t byte_count = output_.gather_prefix(max_send_bytes, send_parts_)) {
+      for (const iovec& part : send_parts_) {
+        socket_->unsent_output.append(static_cast<const char*>(part.iov_base), part.iov_len);
+      }
+      output_.consume(byte_count);
+    }
     phase_ = Phase::detached;
     unregister_descriptor();
     std::exchange(on_detached_, nullptr)(std::move(socket_));
@@ -256,8 +265,10 @@ class TcpStream final : public Stream, private PollHandler {
   std::unique_ptr<TcpSocket> socket_;
   int descriptor_;
   ByteQueue input_;
-  ByteQueue output_;
+  OutputQueue output_;
   ByteQueuePool& buffer_pool_;
+  std::vector<iovec> send_parts_;
+  msghdr send_header_{};
   size_t last_send_bytes_ = 0;
 
   Phase phase_ = Phase::open;

@@ -139,9 +139,15 @@ class UringPoller final : public Poller {
     return table_.get_entry(descriptor).requests[receive] != RequestState::idle;
   }
 
-  void send(int descriptor, Bytes data) override {
+  void send(int descriptor, const msghdr& message) override {
+    constexpr int flags = MSG_DONTWAIT | MSG_NOSIGNAL;
     io_uring_sqe* request = allocate_request();
-    io_uring_prep_send(request, descriptor, data.data(), data.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (message.msg_iovlen == 1) {  // The kernel need not copy the header and the vector.
+      io_uring_prep_send(request, descriptor, message.msg_iov->iov_base, message.msg_iov->iov_len,
+                         flags);
+    } else {
+      io_uring_prep_sendmsg(request, descriptor, &message, flags);
+    }
     request->user_data =
         std::bit_cast<uint64_t>(make_token(table_.get_entry(descriptor), send_output));
   }

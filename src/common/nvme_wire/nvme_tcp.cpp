@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "common/base/checksum.h"
+#include <algorithm>
 
 namespace dyad::nvme {
 namespace {
@@ -142,25 +142,36 @@ size_t compute_pdu_bytes(size_t header_bytes, size_t data_bytes, const PduFormat
          (format.has_data_digest ? digest_bytes : 0);
 }
 
-void encode_pdu(Bytes header, Bytes data, const PduFormat& format, MutableBytes output) {
-  const bool has_data_digest = format.has_data_digest && !data.empty();
+void encode_pdu_header(Bytes header, size_t data_bytes, const PduFormat& format,
+                       MutableBytes output) {
+  const bool has_data_digest = format.has_data_digest && data_bytes > 0;
   CommonHeader common;
   std::memcpy(&common, header.data(), sizeof(common));
   common.flags |= static_cast<uint8_t>((format.has_header_digest ? pdu_flag_header_digest : 0) |
                                        (has_data_digest ? pdu_flag_data_digest : 0));
   common.hlen = static_cast<uint8_t>(header.size());
-  common.pdo = static_cast<uint8_t>(data.empty() ? 0 : compute_data_offset(header.size(), format));
-  common.plen = static_cast<uint32_t>(output.size());
+  common.pdo = static_cast<uint8_t>(data_bytes == 0 ? 0 : output.size());
+  common.plen =
+      static_cast<uint32_t>(output.size() + data_bytes + (has_data_digest ? digest_bytes : 0));
   std::memcpy(output.data(), header.data(), header.size());
   std::memcpy(output.data(), &common, sizeof(common));
   if (format.has_header_digest) {
     store_digest(output.first(header.size()), &output[header.size()]);
   }
+  // Without this, the padding would show the peer what the output buffer held before.
+  std::ranges::fill(output.subspan(header.size() + (format.has_header_digest ? digest_bytes : 0)),
+                    std::byte{0});
+}
+
+void encode_pdu(Bytes header, Bytes data, const PduFormat& format, MutableBytes output) {
+  const size_t data_offset =
+      data.empty() ? output.size() : compute_data_offset(header.size(), format);
+  encode_pdu_header(header, data.size(), format, output.first(data_offset));
   if (!data.empty()) {
-    std::memcpy(&output[common.pdo], data.data(), data.size());
-  }
-  if (has_data_digest) {
-    store_digest(data, &output[common.pdo + data.size()]);
+    std::memcpy(&output[data_offset], data.data(), data.size());
+    if (format.has_data_digest) {
+      store_digest(data, &output[data_offset + data.size()]);
+    }
   }
 }
 

@@ -2,9 +2,11 @@
 // optional header digest, padding, data and an optional data digest. Digests are CRC32C.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
+#include "common/base/checksum.h"
 #include "common/nvme_wire/nvme.h"
 
 namespace dyad::nvme {
@@ -142,12 +144,29 @@ size_t compute_pdu_bytes(size_t header_bytes, size_t data_bytes, const PduFormat
 // Writes a PDU to `output`, whose size is compute_pdu_bytes(). Sets the lengths and digest flags in
 // the CommonHeader that starts `header`.
 void encode_pdu(Bytes header, Bytes data, const PduFormat& format, MutableBytes output);
+// As encode_pdu, for only the bytes that precede the data.
+void encode_pdu_header(Bytes header, size_t data_bytes, const PduFormat& format,
+                       MutableBytes output);
 
 // Encodes a PDU at the end of `output`, such as a Stream.
 template <typename Output, WireStruct Header>
 void write_pdu(Output& output, const PduFormat& format, const Header& header, Bytes data = {}) {
   encode_pdu(view_struct(header), data, format,
              output.append_output(compute_pdu_bytes(sizeof(Header), data.size(), format)));
+}
+
+// As write_pdu, but `output` may retain `owner` instead of copying `data`, which is not empty.
+template <typename Output, WireStruct Header>
+void write_shared_pdu(Output& output, const PduFormat& format, const Header& header, Bytes data,
+                      const std::shared_ptr<const void>& owner) {
+  const size_t trailer_bytes = format.has_data_digest ? digest_bytes : 0;
+  const size_t data_offset =
+      compute_pdu_bytes(sizeof(Header), data.size(), format) - data.size() - trailer_bytes;
+  encode_pdu_header(view_struct(header), data.size(), format, output.append_output(data_offset));
+  output.write_shared(data, owner);
+  if (format.has_data_digest) {
+    output.write(view_struct(compute_crc32c(data)));
+  }
 }
 
 }  // namespace dyad::nvme

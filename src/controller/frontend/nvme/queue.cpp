@@ -7,6 +7,8 @@ namespace {
 
 // Output beyond the data that is charged. A host that respects the queue depth stays far below it.
 constexpr size_t max_uncharged_output_bytes = 32 * kib;
+// A smaller reply is cheaper to copy than to send from its own buffer.
+constexpr size_t min_shared_reply_bytes = 16 * kib;
 
 // The low two bits of an opcode, or of a Fabrics command type.
 enum class Direction : uint8_t { none = 0, to_controller = 1, to_host = 2, both = 3 };
@@ -106,14 +108,19 @@ void Queue::dispatch_request(Request& request) {
 }
 
 void Queue::complete_request(Request& request, const Reply& reply) {
-  send_reply(request.command.cid, reply, reply.has_data ? request.buffer.get_bytes() : Bytes());
+  const Bytes data = reply.has_data ? request.buffer.get_bytes() : Bytes();
   if (!reply.has_data || !is_open() || departure_) {
+    send_reply(request.command.cid, reply, data);
     release_request(request);
     return;
   }
-  // The request's charge now covers the copy in the output.
+  send_reply(request.command.cid, reply, data,
+             data.size() >= min_shared_reply_bytes
+                 ? std::make_shared<Buffer>(std::move(request.buffer))
+                 : nullptr);
+  // The request's charge now covers the data in the output.
   transfer_account_.move_charge_to_output(request.transfer_charge.is_limited,
-                                          compute_charge_bytes(request.buffer.size()));
+                                          compute_charge_bytes(data.size()));
   destroy_request(request);
 }
 
@@ -158,7 +165,8 @@ void Queue::apply_new_limits() {
   }
 }
 
-void Queue::send_reply(uint16_t cid, const Reply& reply, Bytes data) {
+void Queue::send_reply(uint16_t cid, const Reply& reply, Bytes data,
+                       const std::shared_ptr<const void>& data_owner) {
   if (!is_open()) {
     return;
   }
@@ -170,10 +178,14 @@ void Queue::send_reply(uint16_t cid, const Reply& reply, Bytes data) {
     identity_.placement->count_output(data.size());
     const auto flags =
         static_cast<uint8_t>(pdu_flag_last | (has_flow_control_ ? 0 : pdu_flag_success));
-    send_pdu(TransferPdu{.common = {.type = PduType::c2h_data, .flags = flags},
-                         .cid = cid,
-                         .length_bytes = static_cast<uint32_t>(data.size())},
-             data);
+    const TransferPdu header{.common = {.type = PduType::c2h_data, .flags = flags},
+                             .cid = cid,
+                             .length_bytes = static_cast<uint32_t>(data.size())};
+    if (data_owner) {
+      write_shared_pdu(*stream_, format_, header, data, data_owner);
+    } else {
+      send_pdu(header, data);
+    }
     if (!has_flow_control_) {
       return;
     }

@@ -94,7 +94,9 @@ class Queue : public Connection {
   }
   void end_association(EndMode mode);
   void dispatch_request(Request& request);
-  void send_reply(uint16_t cid, const Reply& reply, Bytes data);
+  // The output may retain `data_owner` instead of copying `data`.
+  void send_reply(uint16_t cid, const Reply& reply, Bytes data,
+                  const std::shared_ptr<const void>& data_owner = nullptr);
 
   // In queue_move.cpp.
   bool can_move() const;
