@@ -164,6 +164,10 @@ class VolumeLog {
   // Returns whether the record's data is present and matches its checksum. If not, it reports the
   // record to on_data_missing. It prefetches `next_bytes` meanwhile.
   bool verify_data(CachedRecord& record, Bytes next_bytes = {});
+  // Returns the `next_bytes` for a walk that has reached `record`.
+  Bytes get_next_page(const CachedRecord& record) const {
+    return cache_.prefetcher.get_page(record.next);
+  }
   // Returns whether `output` has intact sectors. The verification follows the copy, so it also
   // detects a corruption of the cache during the call.
   bool copy_verified_sectors(CachedRecord& record, size_t skipped_bytes, MutableBytes output,
