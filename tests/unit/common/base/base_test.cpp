@@ -1,6 +1,10 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <random>
+
 #include "common/base/checksum.h"
+#include "common/base/limits.h"
 #include "common/base/units.h"
 
 namespace dyad {
@@ -9,6 +13,35 @@ namespace {
 TEST(Checksum, MatchesTheCrc32cCheckValue) {
   EXPECT_EQ(compute_crc32c(view_bytes("123456789")), 0xE3069283);
   EXPECT_EQ(compute_crc32c(view_bytes("6789"), compute_crc32c(view_bytes("12345"))), 0xE3069283);
+}
+
+std::vector<std::byte> generate_bytes(size_t byte_count, uint32_t seed) {
+  std::vector<std::byte> bytes(byte_count);
+  std::ranges::generate(bytes, [generator = std::mt19937(seed)]() mutable {
+    return static_cast<std::byte>(generator());
+  });
+  return bytes;
+}
+
+TEST(Checksum, CombinesAndSplitsTheChecksumsOfConcatenatedData) {
+  for (uint32_t seed = 0; seed < 800; ++seed) {
+    const std::vector<std::byte> second = generate_bytes((seed % 8 + 1) * sector_bytes, seed);
+    const uint32_t first_checksum = seed < 8 ? UINT32_MAX : compute_crc32c(view_struct(seed));
+    const uint32_t combined = compute_crc32c(second, first_checksum);
+    ASSERT_EQ(combine_crc32c(first_checksum, compute_crc32c(second), second.size()), combined);
+    ASSERT_EQ(combine_crc32c(first_checksum, combined, second.size()), compute_crc32c(second));
+  }
+}
+
+TEST(Checksum, IsUnchangedByPrefetching) {
+  const std::vector<std::byte> page = generate_bytes(page_bytes, 1);
+  for (size_t data_bytes = 0; data_bytes <= page_bytes; data_bytes += sector_bytes) {
+    for (size_t next_bytes = 0; next_bytes <= page_bytes; next_bytes += sector_bytes) {
+      const Bytes data = Bytes(page).first(data_bytes);
+      ASSERT_EQ(compute_crc32c_and_prefetch(data, Bytes(page).last(next_bytes)),
+                compute_crc32c(data));
+    }
+  }
 }
 
 TEST(Units, ParsesDecimalAndBinarySizes) {

@@ -110,6 +110,46 @@ TEST_P(StreamTest, ReassemblesMessagesOfAllSizes) {
   ASSERT_OK(wait_until([&] { return server_.input == data; }));
 }
 
+TEST_P(StreamTest, SendsSharedAndCopiedOutputInOrderAcrossADetachAndReleasesItsOwners) {
+  connect_peers(client_, server_);
+  const auto data = std::make_shared<const std::string>(generate_data(24 * mib));
+  std::minstd_rand generator(1);
+  Bytes remaining = view_bytes(*data);
+  const auto write_parts = [&](size_t part_count, size_t max_part_bytes) {
+    for (; part_count > 0; --part_count) {
+      const Bytes part = remaining.first(generator() % max_part_bytes);
+      remaining = remaining.subspan(part.size());
+      if (generator() % 2 == 0) {
+        client_.stream->write(part);
+      } else {
+        client_.stream->write_shared(part, data);
+      }
+    }
+  };
+  const auto expect_delivery = [&] {
+    ASSERT_OK(wait_until([&] {
+      return server_.input.size() == data->size() - remaining.size() &&
+             client_.stream->get_unsent_bytes() == 0;
+    }));
+    EXPECT_TRUE(data->starts_with(server_.input));
+    EXPECT_EQ(data.use_count(), 1);
+  };
+  write_parts(4000, 16);  // More parts than one system call takes.
+  write_parts(40, 300 * kib);
+  EXPECT_EQ(client_.stream->get_unsent_bytes(), data->size() - remaining.size());
+  EXPECT_GT(data.use_count(), 1);
+  expect_delivery();
+
+  write_parts(40, 300 * kib);
+  run_iterations(2);
+  ASSERT_GT(client_.stream->get_unsent_bytes(), 0);
+  client_.stream->detach([&](std::unique_ptr<Socket> socket) {
+    EXPECT_EQ(data.use_count(), 1);
+    client_.stream = loop_->adopt(std::move(socket), client_);
+  });
+  expect_delivery();
+}
+
 TEST_P(StreamTest, ReportsRefusedConnectionOnce) {
   start_listener(any_loopback_port_);
   const Endpoint endpoint = std::exchange(listener_, nullptr)->get_endpoint();

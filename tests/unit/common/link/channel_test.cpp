@@ -1,5 +1,7 @@
 #include "common/link/channel.h"
 
+#include "common/base/checksum.h"
+#include "common/base/limits.h"
 #include "common/link/channel_acceptor.h"
 #include "common/link/protobuf_message.h"
 #include "common/protocol/controller_report.pb.h"
@@ -15,6 +17,9 @@ struct ChannelEnd : ChannelHandler {
   void on_open() override { is_open = true; }
   Status on_message(uint16_t type, Bytes body) override {
     messages.emplace_back(type, view_text(body));
+    if (body.size() > page_bytes) {
+      page_checksums.push_back(channel->derive_payload_checksum(body.last(page_bytes)));
+    }
     return after_message();
   }
   void on_close(const Status& cause) override { close_cause = cause; }
@@ -27,6 +32,7 @@ struct ChannelEnd : ChannelHandler {
   std::unique_ptr<Channel> channel;
   Callback<Status()> after_message = [] { return Status(); };
   std::vector<std::pair<uint16_t, std::string>> messages;
+  std::vector<uint32_t> page_checksums;  // Of each long body's last page.
   bool is_open = false;
   Status close_cause;
 };
@@ -152,6 +158,23 @@ TEST_P(ChannelTest, DeliversNoFrameWithAFlippedBit) {
       expect_detection(offset);
     }
   }
+}
+
+TEST_P(ChannelTest, SharesAPayloadsChecksumWithItsFrameAndDetectsAWrongOne) {
+  for (ChannelEnd* end : {&client_, &server_}) {
+    end->options.service = LinkService::mirror;
+    end->options.versions = mirror_protocol_versions;
+  }
+  ASSERT_OK(connect_client(start_server()));
+  std::string page(page_bytes, 'p');
+  const uint32_t checksum = compute_crc32c(view_bytes(page));
+  client_.channel->send_message(7, view_bytes("head"), view_bytes(page));
+  client_.channel->send_sectors(7, view_bytes("head"), view_bytes(page), checksum);
+  page[100] ^= 1;
+  client_.channel->send_sectors(7, view_bytes("head"), view_bytes(page), checksum);
+  expect_server_error("wrong checksum");
+  ASSERT_EQ(server_.page_checksums, std::vector({checksum, checksum}));
+  EXPECT_EQ(server_.messages[0], server_.messages[1]);
 }
 
 TEST_P(ChannelTest, RefusesDifferentSecret) {
