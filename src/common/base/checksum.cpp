@@ -10,7 +10,6 @@
 
 #include "common/base/check.h"
 #include "common/base/limits.h"
-#include "common/base/prefetch.h"
 
 namespace dyad {
 namespace {
@@ -76,19 +75,6 @@ uint32_t combine_crc32c(uint32_t first_checksum, uint32_t second_checksum, size_
   const uint64_t product =
       multiply_carryless(first_checksum, shift_factors[second_bytes / sector_bytes - 1]);
   return ~compute_crc32c(view_struct(product), ~0U) ^ second_checksum;
-}
-
-uint32_t compute_crc32c_and_prefetch(Bytes data, Bytes next_bytes) {
-  constexpr size_t step_bytes = page_bytes / 4;
-  uint32_t checksum = 0;
-  while (data.size() > step_bytes && next_bytes.size() > step_bytes) {
-    prefetch_bytes(next_bytes.first(step_bytes));
-    checksum = compute_crc32c(data.first(step_bytes), checksum);
-    next_bytes = next_bytes.subspan(step_bytes);
-    data = data.subspan(step_bytes);
-  }
-  prefetch_bytes(next_bytes);
-  return compute_crc32c(data, checksum);
 }
 
 }  // namespace dyad

@@ -12,8 +12,4 @@ uint32_t compute_crc32c(Bytes data, uint32_t previous = 0);
 // `second_checksum`, it returns that of `second`.
 uint32_t combine_crc32c(uint32_t first_checksum, uint32_t second_checksum, size_t second_bytes);
 
-// Returns compute_crc32c(data), and prefetches `next_bytes` meanwhile. A burst of a page's 64
-// prefetches stalls the core, but a quarter of them at a time overlaps with the computation.
-uint32_t compute_crc32c_and_prefetch(Bytes data, Bytes next_bytes);
-
 }  // namespace dyad

@@ -26,9 +26,9 @@ bool RecordDescriptor::is_well_formed() const {
          (is_barrier() ? page_index > 0 && argument > page_index : is_discard() && argument > 0);
 }
 
-bool RecordDescriptor::matches_data(Bytes data, Bytes next_bytes) const {
+bool RecordDescriptor::matches_data(Bytes data) const {
   return data.size() == get_payload_bytes() &&
-         (kind != RecordKind::data || compute_crc32c_and_prefetch(data, next_bytes) == argument);
+         (kind != RecordKind::data || compute_crc32c(data) == argument);
 }
 
 }  // namespace dyad

@@ -58,8 +58,7 @@ struct RecordDescriptor {
   void update_checksum();
   // Checks the checksum and the range of every field.
   bool is_well_formed() const;
-  // Prefetches `next_bytes` while it checksums `data`.
-  bool matches_data(Bytes data, Bytes next_bytes = {}) const;
+  bool matches_data(Bytes data) const;
 
   bool operator==(const RecordDescriptor&) const = default;
 };

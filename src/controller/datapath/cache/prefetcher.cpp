@@ -13,15 +13,13 @@ constexpr size_t data_age = 6;
 }  // namespace
 
 void Prefetcher::prefetch_list(const CachedRecord* next, CachedRecord* CachedRecord::* link) const {
+  // Only the first line of the page: prefetching all of it gained nothing, as
+  // journal/measurements/checksums-and-copies.md shows.
   if (const CachedRecord* second = next != nullptr ? next->*link : nullptr) {
     prefetch_line(second->*link);
     prefetch_line(&file_.get_descriptor(pool_.get_frame(*second)));
-    prefetch_line(get_page(second).data());
+    prefetch_line(file_.get_page(pool_.get_frame(*second)).data());
   }
-}
-
-Bytes Prefetcher::get_page(const CachedRecord* frame) const {
-  return frame != nullptr ? file_.get_page(pool_.get_frame(*frame)) : Bytes();
 }
 
 bool Prefetcher::add_read(VolumeId volume_id, uint64_t offset_bytes, uint64_t length_bytes) {
@@ -36,11 +34,11 @@ bool Prefetcher::add_read(VolumeId volume_id, uint64_t offset_bytes, uint64_t le
 void Prefetcher::start_reads() {
   step_count_ = 0;
   while (read_count_ > 0 && step_count_ <= data_age) {
-    prefetch_bytes(advance_reads());
+    advance_reads();
   }
 }
 
-Bytes Prefetcher::advance_reads() {
+void Prefetcher::advance_reads() {
   if (const PageRead* read = find_read(0)) {
     index_.prefetch(read->volume_id, read->page_index);
   }
@@ -53,9 +51,10 @@ Bytes Prefetcher::advance_reads() {
       prefetch_line(read->data.data());
     });
   }
-  const PageRead* read = find_read(data_age);
+  if (const PageRead* read = find_read(data_age)) {
+    prefetch_bytes(read->data);
+  }
   ++step_count_;
-  return read != nullptr ? read->data : Bytes();
 }
 
 Prefetcher::PageRead* Prefetcher::find_read(size_t age) {

@@ -13,19 +13,15 @@ class Prefetcher {
   Prefetcher(const CacheFile& file, const FramePool& pool, const PageIndex& index)
       : file_(file), pool_(pool), index_(index) {}
 
-  // One step of a walk along a list of frames, in which `next` will be used next. It prefetches
-  // only the first line of a page. See compute_crc32c_and_prefetch for the others.
+  // One step of a walk along a list of frames, in which `next` will be used next.
   void prefetch_list(const CachedRecord* next, CachedRecord* CachedRecord::* link) const;
-  // Returns the whole page of `frame`, or nothing if it is null.
-  Bytes get_page(const CachedRecord* frame) const;
 
-  // A batch of reads lists its pages in order, calls start_reads, and calls advance_reads for each
-  // page. add_read returns false once the list is full.
+  // A batch of reads lists its pages in order, calls start_reads, and calls advance_reads after
+  // each page. add_read returns false once the list is full.
   void clear_reads() { read_count_ = 0; }
   bool add_read(VolumeId volume_id, uint64_t offset_bytes, uint64_t length_bytes);
   void start_reads();
-  // Returns the data of a later page, which the caller prefetches while it verifies this one.
-  [[nodiscard]] Bytes advance_reads();
+  void advance_reads();
 
  private:
   struct PageRead {

@@ -1,11 +1,9 @@
 #include "controller/datapath/cache/volume_log.h"
 
-#include "common/base/checksum.h"
 #include "common/base/log.h"
 #include "common/base/work_meter.h"
 #include "common/format/lsn_limit.h"
 #include "controller/datapath/cache/log_cursor.h"
-#include "controller/datapath/cache/nontemporal_copy.h"
 
 #include "common/base/check.h"
 
@@ -71,14 +69,9 @@ bool VolumeLog::has_contiguous_tail() const {
   return expected_lsn == commit_lsn_;
 }
 
-uint32_t VolumeLog::compute_append_checksum(Bytes data) const {
-  const CachedRecord* frame = data.size() == page_bytes ? cache_.frames.get_next_frame() : nullptr;
-  return compute_crc32c_and_prefetch(data, cache_.prefetcher.get_page(frame));
-}
-
 void VolumeLog::append(const RecordDescriptor& descriptor, Bytes data) {
   CHECK(descriptor.lsn > get_last_lsn());
-  add_record(records_.back(), descriptor, data, CopyMode::cached);
+  add_record(records_.back(), descriptor, data);
 }
 
 void VolumeLog::insert(const RecordDescriptor& descriptor, std::optional<Bytes> data) {
@@ -88,7 +81,7 @@ void VolumeLog::insert(const RecordDescriptor& descriptor, std::optional<Bytes> 
   }
   CachedRecord* position = find_position(lsn);
   if (position == nullptr || position->descriptor.lsn != lsn) {
-    add_record(position, descriptor, data, CopyMode::nontemporal);
+    add_record(position, descriptor, data);
   } else if (data && position->data_state != DataState::present &&
              position->descriptor == descriptor) {
     restore_data(*position, *data);
@@ -118,18 +111,15 @@ CachedRecord* VolumeLog::find_position(Lsn lsn) {
 }
 
 void VolumeLog::add_record(CachedRecord* position, const RecordDescriptor& descriptor,
-                           std::optional<Bytes> data, CopyMode copy_mode) {
+                           std::optional<Bytes> data) {
   CachedRecord& record = cache_.frames.allocate();
   record = {.descriptor = descriptor, .data_state = DataState::missing};
-  if (data && !data->empty()) {
-    // These misses overlap with the copy.
-    cache_.index.prefetch(descriptor.volume_id, descriptor.page_index);
-    cache_.prefetcher.prefetch_list(cache_.frames.get_next_frame(), &CachedRecord::next);
-    copy_to_frame(record, *data, copy_mode);
-  }
   link_record(position, record);
   if (data || descriptor.kind != RecordKind::data) {
-    store_record(record);
+    restore_data(record, data.value_or(Bytes()));
+  }
+  if (data && data->size() == page_bytes) {
+    cache_.prefetcher.prefetch_list(cache_.frames.get_next_frame(), &CachedRecord::next);
   }
   if (descriptor.lsn <= commit_lsn_) {
     last_committed_ = last_committed_ == position ? &record : last_committed_;
@@ -160,27 +150,15 @@ void VolumeLog::link_record(CachedRecord* position, CachedRecord& record) {
 }
 
 void VolumeLog::restore_data(CachedRecord& record, Bytes data) {
-  copy_to_frame(record, data, CopyMode::cached);
-  store_record(record);
-}
-
-void VolumeLog::copy_to_frame(const CachedRecord& record, Bytes data, CopyMode copy_mode) {
-  std::byte* output = cache_.file.get_data(cache_.pool.get_frame(record), record.descriptor).data();
-  if (copy_mode == CopyMode::nontemporal && data.size() == page_bytes) {
-    copy_nontemporal(data, output);
-  } else {
-    std::copy_n(data.data(), data.size(), output);
-  }
-}
-
-void VolumeLog::store_record(CachedRecord& record) {
+  const FrameIndex frame = cache_.pool.get_frame(record);
+  std::copy_n(data.data(), data.size(), cache_.file.get_data(frame, record.descriptor).data());
   charge_work(page_copy_cost);
   corrupt_record_count_ -= is_corrupt(record) ? 1 : 0;
   record.data_state = DataState::present;
   if (!std::exchange(record.is_stored, true)) {
     ++cache_.stored_record_count;
     store_record_count(entry_.record_count, true);
-    cache_.file.store_descriptor(cache_.pool.get_frame(record), record.descriptor);
+    cache_.file.store_descriptor(frame, record.descriptor);
     store_record_count(entry_.record_count + 1, false);
     store_complete_lsn(commit_lsn_);
   }
@@ -313,7 +291,6 @@ PageLookup VolumeLog::read_sectors(uint64_t offset_bytes, MutableBytes output, L
   const Lsn zero_lsn = zero_ranges_.find_lsn(page_index, max_lsn);
   const auto latest_records = find_latest_records(page_index, zero_lsn, max_lsn);
 
-  Bytes next_bytes = cache_.prefetcher.advance_reads();
   PageLookup lookup;
   for (uint32_t sector = offset_bytes % page_bytes / sector_bytes; !output.empty();) {
     CachedRecord* record = latest_records[sector];
@@ -325,8 +302,7 @@ PageLookup VolumeLog::read_sectors(uint64_t offset_bytes, MutableBytes output, L
     const size_t byte_count = sector_count * sector_bytes;
     if (record != nullptr) {
       const size_t skipped_bytes = sector * sector_bytes - record->descriptor.get_data_offset();
-      if (!copy_verified_sectors(*record, skipped_bytes, output.first(byte_count),
-                                 std::exchange(next_bytes, {}))) {
+      if (!copy_verified_sectors(*record, skipped_bytes, output.first(byte_count))) {
         return {.data_state = record->data_state};
       }
     } else if (zero_lsn != 0) {
@@ -337,7 +313,7 @@ PageLookup VolumeLog::read_sectors(uint64_t offset_bytes, MutableBytes output, L
     sector += sector_count;
     output = output.subspan(byte_count);
   }
-  prefetch_bytes(next_bytes);
+  cache_.prefetcher.advance_reads();
   return lookup;
 }
 
@@ -355,10 +331,10 @@ CachedRecord* VolumeLog::find_record(const RecordDescriptor& descriptor) const {
   return found;
 }
 
-bool VolumeLog::verify_data(CachedRecord& record, Bytes next_bytes) {
+bool VolumeLog::verify_data(CachedRecord& record) {
   charge_work(page_copy_cost);
   if (record.data_state == DataState::present) {
-    if (record.descriptor.matches_data(get_data(record), next_bytes)) {
+    if (record.descriptor.matches_data(get_data(record))) {
       return true;
     }
     log_error("volume {}: cached record lsn={} is corrupt", get_volume_id(), record.descriptor.lsn);

@@ -82,13 +82,10 @@ class VolumeLog {
     return record != nullptr && record->descriptor.lsn < withheld_lsn_;
   }
 
-  // Returns the CRC32C of the data that the next append will store, and prefetches its frame.
-  uint32_t compute_append_checksum(Bytes data) const;
   // Adds a record above all others. The caller has made a frame available.
   void append(const RecordDescriptor& descriptor, Bytes data);
   // As append, but at any LSN. A record that is already here only gains the data that it lacks.
-  // Without `data` the record is journal-only. The data is not read soon, so it bypasses the CPU's
-  // caches.
+  // Without `data` the record is journal-only.
   void insert(const RecordDescriptor& descriptor, std::optional<Bytes> data);
   CachedRecord* find_record(Lsn lsn);
   // Stores the data of a record that lacks it.
@@ -162,20 +159,15 @@ class VolumeLog {
     }
   }
   // Returns whether the record's data is present and matches its checksum. If not, it reports the
-  // record to on_data_missing. It prefetches `next_bytes` meanwhile.
-  bool verify_data(CachedRecord& record, Bytes next_bytes = {});
-  // Returns the `next_bytes` for a walk that has reached `record`.
-  Bytes get_next_page(const CachedRecord& record) const {
-    return cache_.prefetcher.get_page(record.next);
-  }
+  // record to on_data_missing.
+  bool verify_data(CachedRecord& record);
   // Returns whether `output` has intact sectors. The verification follows the copy, so it also
   // detects a corruption of the cache during the call.
-  bool copy_verified_sectors(CachedRecord& record, size_t skipped_bytes, MutableBytes output,
-                             Bytes next_bytes = {}) {
+  bool copy_verified_sectors(CachedRecord& record, size_t skipped_bytes, MutableBytes output) {
     if (record.data_state == DataState::present) {
       copy_sectors(record, skipped_bytes, output);
     }
-    return verify_data(record, next_bytes);
+    return verify_data(record);
   }
   Callback<void(const CachedRecord&)> on_data_missing;
   // Passes the record's payload to `copy`, for a journal. If the cache has corrupted it by then,
@@ -218,15 +210,10 @@ class VolumeLog {
     }
   };
 
-  enum class CopyMode : uint8_t { cached, nontemporal };
-
   // Returns the last record at or below `lsn`, or null.
   CachedRecord* find_position(Lsn lsn);
   void add_record(CachedRecord* position, const RecordDescriptor& descriptor,
-                  std::optional<Bytes> data, CopyMode copy_mode);
-  void copy_to_frame(const CachedRecord& record, Bytes data, CopyMode copy_mode);
-  // Makes a record whose frame has its data a part of the cache file.
-  void store_record(CachedRecord& record);
+                  std::optional<Bytes> data);
   void link_record(CachedRecord* position, CachedRecord& record);
   void free_record(CachedRecord& record);
   void free_superseded_records(const RecordDescriptor& successor);

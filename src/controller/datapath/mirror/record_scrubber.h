@@ -23,7 +23,7 @@ class RecordScrubber {
         return ScrubResult::budget_exhausted;
       }
       --budget;
-      if (!log_.verify_data(*record, log_.get_next_page(*record))) {
+      if (!log_.verify_data(*record)) {
         return ScrubResult::data_missing;
       }
       skip_record();

@@ -1,5 +1,7 @@
 #include "controller/datapath/volume/record_builder.h"
 
+#include "common/base/checksum.h"
+
 namespace dyad {
 namespace {
 
@@ -65,7 +67,7 @@ void append_records(VolumeLog& log, Epoch epoch, const IoRequest& request, uint6
       descriptor.kind = pattern ? RecordKind::pattern : RecordKind::data;
       descriptor.first_sector = offset_bytes % page_bytes / sector_bytes;
       descriptor.sector_count = record_bytes / sector_bytes;
-      descriptor.argument = pattern ? *pattern : log.compute_append_checksum(data);
+      descriptor.argument = pattern ? *pattern : compute_crc32c(data);
     }
     descriptor.update_checksum();
     log.append(descriptor, data.first(descriptor.get_payload_bytes()));

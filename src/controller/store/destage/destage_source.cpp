@@ -221,7 +221,7 @@ bool DestageSource::gather_whole_record(DestageBatch& batch, CachedRecord& recor
     volume_.cipher.encrypt(descriptor.get_volume_offset(), log_.get_data(record), page);
   }
   // It follows the copy, so it also detects a corruption of the cache during the copy.
-  if (!log_.verify_data(record, log_.get_next_page(record))) {
+  if (!log_.verify_data(record)) {
     batch.remove_last_page();
     missing_record_ = descriptor;
     is_waiting_for_data_ = true;

@@ -33,17 +33,6 @@ TEST(Checksum, CombinesAndSplitsTheChecksumsOfConcatenatedData) {
   }
 }
 
-TEST(Checksum, IsUnchangedByPrefetching) {
-  const std::vector<std::byte> page = generate_bytes(page_bytes, 1);
-  for (size_t data_bytes = 0; data_bytes <= page_bytes; data_bytes += sector_bytes) {
-    for (size_t next_bytes = 0; next_bytes <= page_bytes; next_bytes += sector_bytes) {
-      const Bytes data = Bytes(page).first(data_bytes);
-      ASSERT_EQ(compute_crc32c_and_prefetch(data, Bytes(page).last(next_bytes)),
-                compute_crc32c(data));
-    }
-  }
-}
-
 TEST(Units, ParsesDecimalAndBinarySizes) {
   EXPECT_EQ(parse_size("4096").value(), 4096);
   EXPECT_EQ(parse_size("1GB").value(), 1'000'000'000);
