@@ -151,6 +151,10 @@ Response TestQueue::receive_response() {
     const bool has_success_flag = (pdu.layout.common.flags & pdu_flag_success) != 0;
     CHECK(has_success_flag == (options_.cattr == connect_disable_flow_control));
     CHECK(pdu.layout.data_offset % (4 * (options_.hpda + 1U)) == 0);
+    const size_t header_end =
+        sizeof(TransferPdu) + ((options_.dgst & enable_header_digest) != 0 ? digest_bytes : 0);
+    CHECK(std::ranges::all_of(Bytes(pdu.bytes).first(pdu.layout.data_offset).subspan(header_end),
+                              [](std::byte padding) { return padding == std::byte{0}; }));
     if (has_success_flag) {
       return response;
     }
