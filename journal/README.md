@@ -97,6 +97,7 @@ Why a part has its design, and which alternatives were rejected.
 Benchmarks, profiles and test campaigns, with their methods and results.
 
 - [The baseline](measurements/baseline.md)
+- [Checksums and copies of a page](measurements/checksums-and-copies.md)
 - [A clean installation](measurements/clean-install.md)
 - [Cost of the fixes after 3f144f6](measurements/cost-of-the-fixes.md)
 - [PostgreSQL through drive failures and a controller swap](measurements/database-through-drive-faults.md)
