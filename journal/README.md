@@ -320,6 +320,7 @@ The symptom, cause and fix of each defect.
 - [A rollback served lost blocks](bugs/rollback-serves-lost-blocks.md)
 - [A rollback with an overfilled cache exceeded the pause limit](bugs/rollback-with-an-overfilled-cache.md)
 - [A rollback stopped the array if the caches could not be saved](bugs/rollback-with-unsavable-cache.md)
+- [Four outages between the features of format level 4](bugs/seams-between-snapshot-features.md)
 - [An outage of a table copy's drive hid a lost block from a rollback](bugs/second-copy-outage-hides-lost-block.md)
 - [A sector write lost its neighbors in a drive outage](bugs/sector-write-loses-neighbors.md)
 - [A stopped portal service releases unreachable addresses](bugs/service-stop-releases-unreachable-addresses.md)
