@@ -47,12 +47,21 @@ Task<> Scrubber::scrub_segments(ScrubCursor& cursor) {
 
 // A journal segment has only the rows of its aligned groups.
 Task<> Scrubber::scrub_segment(SegmentInfo segment, PacedJob& job, ScrubCursor& cursor) {
-  RestoreCounters counters;
-  SegmentRestorer restorer(context_, segments_, segment, DriveCause::scrub, job, counters);
-  const RestoreResult result = co_await restorer.restore_segment(segment.layout);
-  cursor.verified_bytes += counters.row_count * segment.layout.data_width * page_bytes;
-  cursor.repaired_page_count += counters.repaired_page_count;
-  cursor.skipped_segment_count += result == RestoreResult::blocked ? 1 : 0;
+  for (;;) {
+    RestoreCounters counters;
+    SegmentRestorer restorer(context_, segments_, segment, DriveCause::scrub, job, counters);
+    const RestoreResult result = co_await restorer.restore_segment(segment.layout);
+    cursor.repaired_page_count += counters.repaired_page_count;
+    // The restorer also stops if a column has moved to another unit. The segment is still live.
+    const std::optional<SegmentInfo> latest = segments_.get_table().find_segment(segment.layout.id);
+    if (result == RestoreResult::released && latest && latest->layout != segment.layout) {
+      segment = *latest;
+      continue;
+    }
+    cursor.verified_bytes += counters.row_count * segment.layout.data_width * page_bytes;
+    cursor.skipped_segment_count += result == RestoreResult::blocked ? 1 : 0;
+    co_return;
+  }
 }
 
 }  // namespace dyad
