@@ -219,6 +219,8 @@ def test_filling_pool_warns_once_and_then_refuses_only_writes(lab):
     while outcome in (GOOD, THRESHOLD_REACHED):
         outcome = session.write_blocks(0, 2048 * written_mib, data)
         written_mib += outcome == GOOD
+        # The session answers pings only during a command, and INQUIRY keeps a unit attention.
+        idle_session.read_data(0, bytes([0x12, 0, 0, 0, 36, 0]), 36)
     assert outcome == SPACE_ALLOCATION_FAILED and written_mib >= usable_mib
     assert wait_until(lambda: idle_session.take_attentions(0), "the warning") == [THRESHOLD_REACHED]
     wait_until(lambda: read_pool_mib(idle_session)[0] == 0, "no available space")
