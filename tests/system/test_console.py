@@ -71,8 +71,11 @@ class Browser:
         self.find_element("#token").send_keys(token + "\n")
 
     def click_when_enabled(self, selector):
-        wait_until(self.find_element(selector).is_enabled, f"{selector} to be enabled")
-        self.find_element(selector).click()
+        element = self.find_element(selector)
+        wait_until(
+            lambda: element.is_displayed() and element.is_enabled(), f"{selector} to be enabled"
+        )
+        element.click()
 
     def save_screenshot(self, name):
         self.driver.save_screenshot(str(self.screenshot_directory / f"{name}.png"))
