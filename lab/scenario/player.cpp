@@ -26,6 +26,10 @@ using lab::FaultKind;
 constexpr Duration sample_interval = 20ms;
 // The margin above full_cache_fraction covers destage between the fill and the next step.
 constexpr double fill_target_fraction = 0.97;
+// Each shard leaves 1 MiB to the barriers of snapshots, and holds some free frames. So a small
+// cache with many shards cannot reach that target.
+constexpr uint64_t shard_reserve_bytes = 1280 * kib;
+constexpr double min_fill_fraction = full_cache_fraction + 0.01;
 // The cache is saturated once dirty data has grown by less than 1% of it for this long.
 constexpr Duration saturation_duration = 2s;
 // While the cache fills, the drives would take this many seconds to write all of it.
@@ -206,7 +210,11 @@ class Player {
   Status perform_action(const FillCache& fill, const Step& step) {
     RETURN_IF_ERROR(wait_for_fill_hosts());
     const uint64_t cache_bytes = scenario_.array.cache_bytes;
-    const double target_bytes = fill_target_fraction * static_cast<double>(cache_bytes);
+    const uint64_t writable_bytes =
+        subtract_saturating(cache_bytes, scenario_.array.core_count * shard_reserve_bytes);
+    const double target_bytes = std::clamp(static_cast<double>(writable_bytes),
+                                           min_fill_fraction * static_cast<double>(cache_bytes),
+                                           fill_target_fraction * static_cast<double>(cache_bytes));
     observer_.get_current_event().pause_limit = failure_pause_limit;  // Slow drives are a fault.
     FillRateRegulator regulator = fill.throttles_drives
                                       ? make_fill_rate_regulator()

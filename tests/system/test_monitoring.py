@@ -20,11 +20,16 @@ def list_events(lab, slot, kind):
     return [event for event in events if event["kind"] == kind]
 
 
-def wait_for_phases(lab, slot, kind, volume_count, expected_names):
-    """Returns the first event of this kind and volume_count that has exactly these phases."""
+def wait_for_phases(lab, slot, kind, volume_count, expected_names, source=None):
+    """Returns the first event of this kind and volume_count that has exactly these phases.
+
+    With `source`, only the events of that controller count.
+    """
 
     def find_event():
         for event in list_events(lab, slot, kind):
+            if source not in (None, event["controller"]):
+                continue
             if (event["volume_count"], [*event["phases_ms"]]) == (volume_count, expected_names):
                 return event
         return None
@@ -103,8 +108,9 @@ def test_event_survives_the_replacement_of_its_controller_and_a_restart_of_both(
     owner = lab.get_status()["volumes"][0]["owner"]
     partner = "a" if owner == "b" else "b"
     lab.run_command("volume", "move", "vol1", partner)
-    event = wait_for_phases(lab, partner, "handover", 1, ["drain", "fence", "recover", "backlog"])
-    assert event["controller"] == owner
+    # The array's start may have had a handover in the other direction.
+    phases = ["drain", "fence", "recover", "backlog"]
+    event = wait_for_phases(lab, partner, "handover", 1, phases, source=owner)
 
     lab.inject_fault("replace", owner)
     stored_id = int(event["id"], 16).to_bytes(8, "little")

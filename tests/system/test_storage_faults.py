@@ -121,7 +121,11 @@ def test_failed_drive_fails_only_reads_whose_data_it_holds(lab, format_level):
 
 
 def wait_for_failed_write(lab, format_level):
-    wait_for_log_message(lab, "a drive failed its destage" if format_level == 3 else " waits: ")
+    if format_level == 3:
+        wait_for_log_message(lab, "a drive failed its destage")
+    else:  # Hosts' writes may be held before a partition has waited long enough to log it.
+        path = lab.directory / "enclosure.log"
+        wait_until(lambda: ".img: No space left on device" in path.read_text(), "a failed write")
 
 
 @BOTH_LAYOUTS
