@@ -104,6 +104,7 @@ Benchmarks, profiles and test campaigns, with their methods and results.
 - [The first runs at full scale](measurements/dedicated-cpus.md)
 - [Drive faults beside the reference load](measurements/drive-faults.md)
 - [Seeds that exceed a pause limit](measurements/failing-seeds.md)
+- [Snapshots, transfers, conversion and the main job at full size](measurements/features-at-full-size.md)
 - [The independent audit](measurements/independent-audit.md)
 - [Format level 4 at full size](measurements/level-4-at-full-size.md)
 - [The first runs of format level 4](measurements/level-4-first-runs.md)
