@@ -82,11 +82,6 @@ void RequestQueue::add_request(IoRequest& request) {
       get_requests(RequestClass::small_write).size() +
           get_requests(RequestClass::excess_write).size(),
       request.progress.arrival_time));
-  // The partner does not report that a host has abandoned a forwarded request, so its retry can
-  // arrive while it is queued. prior_wait is 0 for a new command, which thus passes no turn on.
-  if (request.progress.is_from_partner && request.prior_wait >= max_hold_duration) {
-    seniority_.remember_request(request);
-  }
   if (is_retry) {
     insert_by_seniority(get_lane(request).requests, request);
   } else {

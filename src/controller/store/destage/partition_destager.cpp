@@ -29,8 +29,6 @@ constexpr uint64_t checkpoints_per_cache = 256;
 constexpr Duration checkpoint_interval = 500ms;
 constexpr Duration urgent_checkpoint_interval = 50ms;
 constexpr Duration nearly_full_checkpoint_interval = 20ms;
-// A checkpoint of less than a batch waits for the batches in flight, up to this interval.
-constexpr Duration max_coalescing_interval = 200ms;
 
 }  // namespace
 
@@ -270,26 +268,8 @@ DestageSource* PartitionDestager::choose_source(bool may_add_merges) {
   return chosen;
 }
 
-// A stripe has whole rows. So less than a row waits for further records while earlier ones are on
-// their way to a marker, whose freed frames admit the next writes.
-bool PartitionDestager::should_defer_batch() const {
-  const bool has_records_in_flight =
-      !closed_batches_.empty() || checkpointer_.is_running() ||
-      std::ranges::any_of(sources_, &DestageSource::is_writing_marker);
-  return has_records_in_flight && count_pending_pages() - count_unwritten_pages() <
-                                      services_.context.get_geometry().data_width;
-}
-
-// A checkpoint writes several rows, however few records it frees.
-bool PartitionDestager::should_defer_checkpoint() const {
-  return checkpointer_.get_inserted_record_count() < batch_page_count_ &&
-         (open_batch_ != nullptr || !closed_batches_.empty()) &&
-         services_.context.reactor.get_time() <
-             checkpointer_.get_last_start_time() + max_coalescing_interval;
-}
-
 bool PartitionDestager::may_open_batch() {
-  return (closed_batches_.empty() || batch_pool_.has_room()) && !should_defer_batch() &&
+  return (closed_batches_.empty() || batch_pool_.has_room()) &&
          window_.has_room(count_unwritten_pages()) && is_batch_worthwhile() &&
          (!scheduler_.must_yield() ||
           yielding_job_.get_delay(services_.context.reactor.get_time()) == Duration());
@@ -364,7 +344,7 @@ void PartitionDestager::insert_import(const DestageBatch& batch) {
 }
 
 void PartitionDestager::request_checkpoint_if_due() {
-  if (!checkpointer_.has_insertions() || should_defer_checkpoint()) {
+  if (!checkpointer_.has_insertions()) {
     return;
   }
   const bool is_awaited = is_space_short_ ||

@@ -88,8 +88,6 @@ class PartitionDestager final : public Destager {
   bool is_due(const DestageSource& source) const;
   DestageSource* choose_source(bool may_add_merges);
   bool is_batch_worthwhile() const;
-  bool should_defer_batch() const;
-  bool should_defer_checkpoint() const;
   bool may_open_batch();
   void open_batch();
   void close_batch();

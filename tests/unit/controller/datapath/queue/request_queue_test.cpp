@@ -44,29 +44,5 @@ TEST(RequestQueue, InterruptsOnlyThePartlyWrittenRequestsThatAWriteOvertakes) {
   EXPECT_EQ(overtaken.status, IoStatus::busy);
 }
 
-// Returns the first arrival time that the queue gives to a second attempt of a forwarded write.
-TimePoint queue_second_attempt(TimePoint first_time, Duration prior_wait) {
-  const auto loop = create_event_loop(IoBackend::epoll).value();
-  RetrySeniority seniority;
-  SchedulerTotals totals;
-  ResourceScheduler resources(totals, 1024, 0);
-  RequestQueue queue(resources, seniority);
-  TestWrite forwarded(*loop, 0);
-  forwarded.prior_wait = prior_wait;
-  forwarded.progress = {.arrival_time = first_time + prior_wait, .first_arrival_time = first_time};
-  forwarded.progress.is_from_partner = true;
-  TestWrite retry(*loop, 0);
-  retry.progress.arrival_time = retry.progress.first_arrival_time = first_time + 250ms;
-  queue.add_request(forwarded);
-  queue.add_request(retry);
-  return retry.progress.first_arrival_time;
-}
-
-TEST(RequestQueue, GivesARetryTheAgeOfAForwardedAttemptThatIsStillQueued) {
-  const TimePoint first_time(1h);
-  EXPECT_EQ(queue_second_attempt(first_time, max_hold_duration), first_time);
-  EXPECT_EQ(queue_second_attempt(first_time, 0ms), first_time + 250ms);
-}
-
 }  // namespace
 }  // namespace dyad
