@@ -80,3 +80,49 @@ In most of the ten, other writes complete throughout, while hosts reset their pa
 In 173550, the search for a root never ends behind that window and a delay of 46 ms. In 181031, no write completes for 750 ms, which is not diagnosed.
 
 Foreground priority for every small write of the map made 8 of CTest's 1,500 seeds overloaded instead of 4, and one failed. So the map has it only while the collector lacks headroom.
+
+## Short batches and path resets
+
+On commit 515a16a8, about 7,900 more seeds ran from 200001 and 207001. Three missed a pause limit, which makes 13 of about 17,000. None lost data. **The three still fail on 64d65c32.**
+Seeds 173550 and 181031 now pass, only because the timing has changed.
+
+| Seed | Bottleneck | Cache | Drive writes during the wait | Host writes completed |
+|---|---|---|---|---|
+| 200228 | A TCP window of 6 KiB, with rows of 48 KiB | 128 KiB | 9.3 MB/s | 160/s |
+| 200260 | Drives of 8 MiB/s | 192 KiB | 8.3 MB/s | 215/s |
+| 204645 | A TCP window of 6 KiB, with rows of 48 KiB, without batteries | 192 KiB | 5.6 MB/s | 65/s |
+
+No fault is in effect during any of these waits. They share two properties:
+
+- **Checkpoints free few records.** In 200228, each wrote about 180 KB for 6 records. A batch closes as soon as no record is left to gather, and a small cache checkpoints after each batch.
+- **The late command's host keeps resetting its paths.** Its keep-alive timeout of 5 s makes the array hold its commands beyond its I/O timeout of 250 ms. In 204645 it completed 9 writes, and
+  a host without resets 32. From reading, the retry of a forwarded write also loses its turn, since the partner does not report the reset.
+
+Two changes were tried: the commits "Give a retry the turn of a forwarded attempt that is still queued" and "Coalesce short destage batches and their checkpoints". The next commit removes both.
+
+| Seeds | Build | Failed | Overloaded or degraded | Long queues | Their share of the model, at most about 50% |
+|---|---|---|---|---|---|
+| 1 to 1,500 | Before | 0 | 5 | 98 s | 44% |
+| | Both changes | 0 | 2 | 81 s | 48% |
+| 200001 to 202500 | Before | 2 | 5 | | |
+| | Both changes | 0 | 3 | 176 s | 47% |
+
+**They are not kept.** 4,000 seeds cannot show a lower failure rate, and the run's limit on the drain time comes closer, which is not explained. The directed tests did not run with them.
+
+Prototypes ran on 99 seeds that were selected for long queues. Any change of timing improves such a sample, so compare the rows only with each other:
+
+| Prototype | Long queues | Overloaded or degraded | Failed |
+|---|---|---|---|
+| Less than a row waits for earlier batches | 94 s | 9 | |
+| Also for a running checkpoint | 92 s | 8 | |
+| Also, a checkpoint waits for the batches in flight | 83 s | 5 | |
+| Also, a batch waits for markers (as in the commit) | 89 s | 5 | |
+| That, and it waits for uncommitted records | 97 s | 7 | |
+| As in the commit, for less than two or four rows | 74 or 89 s | 4 | 207457 |
+| The retry's turn alone | 103 s | 9 | 204645 |
+| The retry's turn and the coalescing | 60 s | 1 | 207796 |
+
+In 207457, a host that reset its paths completed 52 of its 128 writes, and one without resets 137 of 156. In 207796, the owner's thread was up to 17 ms late in each iteration behind a window of 6 KiB.
+Writes took up to 43 attempts, and the queue did not drain in 10 s (KI-42, KI-62). Neither was traced to a prototype.
+
+Untried: answering 0x300 to a host that has been seen to time out early. It would end the resets, but SPDK's library fails a command at its first path error, so a wrong guess would cost an I/O error.
